@@ -4,21 +4,14 @@
 //! cancelled by dropping its future; a cancelled mutation may still take effect.
 
 mod activity;
-mod attributes;
-mod byte_cache;
-mod directory;
-mod directory_scans;
 mod file;
 mod locks;
-mod mapped_pages;
+mod mmap;
 mod namespace;
 mod open_inodes;
-mod publication;
-mod quota;
 mod read;
 mod space;
 pub mod write;
-mod write_through;
 
 use std::sync::Arc;
 
@@ -31,21 +24,21 @@ use shinglefs_segment::{SegmentReader, SegmentWriter};
 use shinglefs_session::{Leases, Sessions};
 
 pub use activity::{ActivityRecorder, CompletedFlush};
-pub use directory::Directory;
 pub use file::{Access, File};
 pub use locks::{ExclusiveLock, LockRequest};
-pub use mapped_pages::{ChangeKind, PAGE_BYTES, RangeChange};
+pub use mmap::{ChangeKind, PAGE_BYTES, RangeChange};
 pub use namespace::NewInode;
+pub use namespace::directory::Directory;
 pub use read::{Fingerprint, SeekTarget};
 pub use shinglefs_session::OpenHandle;
 pub use space::SpaceStatistics;
 pub use write::{ErrorReport, LockRequirement, WritePosition};
 
-use byte_cache::ByteCache;
-use directory_scans::DirectoryScans;
-use mapped_pages::PageStore;
+use mmap::PageStore;
+use namespace::directory_scans::DirectoryScans;
 use open_inodes::OpenInodeTable;
 use read::PrefetchCache;
+use read::byte_cache::ByteCache;
 use write::WritePipeline;
 
 /// The small read cache takes this fraction of `ClientConfig::read_buffer_bytes` in addition.

@@ -17,7 +17,7 @@ use shinglefs_session::{ChangeClock, OpenHandle};
 use tokio::time::Instant;
 
 use crate::locks::LockState;
-use crate::mapped_pages::MappedPages;
+use crate::mmap::MappedPages;
 use crate::read::{ConsumerPace, ExtentCache, Readahead};
 use crate::write::FileBuffer;
 use crate::{Access, Client, ExclusiveLock};

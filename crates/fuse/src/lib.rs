@@ -4,58 +4,14 @@
 //! keeps file data only while it is unchanged at each open. The mount inspects the
 //! caller of a request where it can, and waits only for a process that holds the lock of the same inode.
 
-mod accounting;
-mod ambiguous_writes;
-mod append_order;
-mod attributes;
-mod busy_poll;
-mod cache_state;
-mod cached_writes;
-mod callers;
-mod capabilities;
+mod cache;
+mod context;
 mod convert;
-mod credentials;
-mod descriptors;
-mod directories;
-mod directory_nodes;
-mod dispatch;
-mod entries;
-mod expected_requests;
 mod expiring_map;
-mod files;
-mod filesystem;
+mod inodes;
 mod kernel;
-mod kernel_size;
-mod link_counts;
-mod lock_holders;
-mod locks;
-mod loopback;
-mod mount_point;
-mod mount_root;
-mod moved_directories;
-mod node_calls;
-mod node_limit;
-mod nodes;
-mod open_file;
-mod page_cache;
-mod pending_requests;
-mod periodic_write_back;
-mod permissions;
-mod privileges;
-mod processes;
-mod recent_lookups;
-mod renames;
-mod replies;
-mod request_barrier;
-mod services;
-mod stalled_writes;
-mod submitted_writes;
-mod unconfirmed_pages;
-mod watchdog;
-mod write_calls;
-mod write_leases;
-mod writes;
-mod xattrs;
+mod mount;
+mod requests;
 
 use std::io;
 use std::os::fd::AsFd;
@@ -70,14 +26,15 @@ use shinglefs_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SetOnce};
 
-use filesystem::FuseFilesystem;
-use kernel::{Kernel, MAX_WRITE_BACK_COUNT};
-use loopback::Loopback;
-use mount_point::MountPoint;
-pub use mount_root::MountRoot;
-use request_barrier::RequestBarrier;
-use services::Services;
-pub use watchdog::abort_hung_connection;
+use kernel::barrier::RequestBarrier;
+use kernel::loopback::Loopback;
+use kernel::notify::{Kernel, MAX_WRITE_BACK_COUNT};
+use mount::point::MountPoint;
+pub use mount::root::MountRoot;
+use mount::services::Services;
+use mount::watchdog;
+pub use mount::watchdog::abort_hung_connection;
+use requests::filesystem::FuseFilesystem;
 
 #[derive(Clone, Debug)]
 pub struct MountOptions {
@@ -198,7 +155,7 @@ pub fn mount(
     let services = filesystem
         .services
         .get_or_init(|| Arc::new(Services::new(client, kernel.clone(), &options, runtime)));
-    let write_back = periodic_write_back::write_back_periodically(Arc::downgrade(services));
+    let write_back = cache::write_back::write_back_periodically(Arc::downgrade(services));
     services.dispatcher.runtime.spawn(write_back);
     let mount = Mount {
         mount_point: absolute_path,

@@ -113,7 +113,7 @@ mod tests {
     use shinglefs_protocol::InodeId;
 
     use super::*;
-    use crate::attributes::tests::create_attributes;
+    use crate::namespace::attributes::tests::create_attributes;
 
     fn create_page(data_version: u64) -> ExtentPage {
         ExtentPage {

@@ -45,7 +45,7 @@ mod tests {
     use shinglefs_protocol::InodeId;
 
     use super::*;
-    use crate::attributes::tests::create_attributes;
+    use crate::namespace::attributes::tests::create_attributes;
 
     #[test]
     fn only_recent_small_steps_indicate_growth() {

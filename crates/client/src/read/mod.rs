@@ -6,6 +6,7 @@
 //! - A sample is laid only over extents that no truncation or hole punch has changed since.
 //! - A read whose extents and data are cached completes on its first poll and copies no data.
 
+pub(crate) mod byte_cache;
 mod consumer_pace;
 mod extent_cache;
 mod fingerprint;
@@ -36,7 +37,7 @@ pub(crate) use prefetch_cache::PrefetchCache;
 pub(crate) use readahead::Readahead;
 
 use crate::File;
-use crate::mapped_pages::overlay_stores;
+use crate::mmap::overlay_stores;
 use crate::open_inodes::OpenInode;
 use extent_cache::Page;
 use prefetch_cache::Piece;

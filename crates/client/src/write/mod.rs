@@ -14,6 +14,7 @@ mod packing;
 mod refused_stores;
 mod required_locks;
 mod shard_buffer;
+pub(crate) mod write_through;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -256,7 +256,7 @@ impl FileBuffer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::mapped_pages::PageCopy;
+    use crate::mmap::PageCopy;
 
     /// Returns a part that changes all bytes of the first page from `base_byte` to `byte`.
     fn create_part(base_byte: u8, byte: u8) -> PagePart {

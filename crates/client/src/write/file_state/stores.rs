@@ -15,7 +15,7 @@ use shinglefs_protocol::segment::Extent;
 use tokio::time::Instant;
 
 use super::{Chunk, FileState};
-use crate::mapped_pages::{PAGE_BYTES, PageCopy, list_stored_ranges};
+use crate::mmap::{PAGE_BYTES, PageCopy, list_stored_ranges};
 use crate::write::refused_stores::is_refusal;
 
 /// Bounds the bytes that one conflict makes a mount read.

@@ -1,0 +1,219 @@
+//! Operations on directory entries.
+
+pub(crate) mod attributes;
+pub(crate) mod directory;
+pub(crate) mod directory_scans;
+pub(crate) mod publication;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use shinglefs_protocol::file::{
+    Attributes, Conditional, CreateInode, CreateLink, CreatedEntry, FileKind, MAX_NAME_BYTES,
+    MAX_SYMLINK_BYTES, ReadSymlink, RemoveEntry, RenameEntry, RenameMode,
+};
+use shinglefs_protocol::lease::CacheKey;
+use shinglefs_protocol::session::{Mutation, ShardRequest};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
+
+use crate::Client;
+
+/// How often a lookup is repeated when the entry's inode vanishes before its attributes are read.
+const MAX_LOOKUP_ATTEMPT_COUNT: usize = 16;
+/// The pause between queries while the next keep-alive replaces an expired session.
+const SESSION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The name, mode and owner of an inode to create.
+#[derive(Clone, Debug)]
+pub struct NewInode {
+    pub parent: InodeId,
+    pub name: Bytes,
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+}
+
+impl NewInode {
+    pub(crate) fn into_request(self, kind: FileKind) -> Result<CreateInode> {
+        check_name(&self.name)?;
+        Ok(CreateInode {
+            parent: self.parent,
+            name: self.name,
+            kind,
+            mode: self.mode,
+            uid: self.uid,
+            gid: self.gid,
+            device_number: 0,
+            symlink_target: Bytes::new(),
+            handle_sequence: None,
+            inode_shard: None,
+        })
+    }
+}
+
+impl Client {
+    /// Lowers the number of leased names and attributes that this client caches.
+    pub fn limit_leases(&self, max_count: usize) {
+        self.leases().limit_records(max_count);
+    }
+
+    pub async fn look_up(&self, parent: InodeId, name: Bytes) -> Result<Attributes> {
+        check_name(&name)?;
+        for _ in 0..MAX_LOOKUP_ATTEMPT_COUNT {
+            if let Some(attributes) = self.resolve_entry(parent, &name).await? {
+                self.advance_scan(parent, attributes.inode);
+                return Ok(attributes);
+            }
+        }
+        Err(FileError::StaleInode.into())
+    }
+
+    /// Returns `None` if the entry named an inode that has been deleted since.
+    pub(crate) async fn resolve_entry(
+        &self,
+        parent: InodeId,
+        name: &Bytes,
+    ) -> Result<Option<Attributes>> {
+        let (write_clock_time, is_open_expected) = {
+            let table = self.state.open_inodes.lock();
+            (table.write_clock.get_time(), table.is_open_expected())
+        };
+        let found = (self.state.sessions.look_up(parent, name, is_open_expected)).await?;
+        let inode = found.target.inode;
+        // Buffered writes could not be sampled before the request, because the inode was unknown.
+        let is_unwritten = found.target.kind != FileKind::Regular || {
+            let table = self.state.open_inodes.lock();
+            table.write_clock.is_unchanged(&inode, write_clock_time)
+        };
+        let target = match found.attributes {
+            Some(record) if is_unwritten => {
+                self.observe_attributes(record, None);
+                record
+            }
+            _ => match self.get_attributes(inode).await {
+                Err(Error::File(FileError::StaleInode)) => return Ok(None),
+                result => result?,
+            },
+        };
+        Ok(Some(target))
+    }
+
+    pub async fn create_directory(&self, new_inode: NewInode) -> Result<Attributes> {
+        self.create_inode(new_inode.into_request(FileKind::Directory)?)
+            .await
+    }
+
+    /// Overrides the choice of the parent's shard, unless `shard` is full or unavailable.
+    pub async fn create_directory_on(
+        &self,
+        new_inode: NewInode,
+        shard: ShardId,
+    ) -> Result<Attributes> {
+        let request = CreateInode {
+            inode_shard: Some(shard),
+            ..new_inode.into_request(FileKind::Directory)?
+        };
+        self.create_inode(request).await
+    }
+
+    /// Creates a special file, or a regular file without opening it.
+    pub async fn create_node(
+        &self,
+        new_inode: NewInode,
+        kind: FileKind,
+        device_number: u32,
+    ) -> Result<Attributes> {
+        if matches!(kind, FileKind::Directory | FileKind::Symlink) {
+            return Err(FileError::InvalidArgument.into());
+        }
+        let request = CreateInode {
+            device_number,
+            ..new_inode.into_request(kind)?
+        };
+        self.create_inode(request).await
+    }
+
+    pub async fn create_symlink(&self, new_inode: NewInode, target: Bytes) -> Result<Attributes> {
+        if target.len() > MAX_SYMLINK_BYTES {
+            return Err(FileError::NameTooLong.into());
+        }
+        let request = CreateInode {
+            symlink_target: target,
+            ..new_inode.into_request(FileKind::Symlink)?
+        };
+        self.create_inode(request).await
+    }
+
+    pub async fn read_symlink(&self, inode: InodeId) -> Result<Bytes> {
+        self.cluster().call_shard(&ReadSymlink { inode }).await
+    }
+
+    /// Commits the file's buffered writes first, so the new name never shows an incomplete file.
+    pub async fn create_link(&self, request: CreateLink) -> Result<Attributes> {
+        check_name(&request.name)?;
+        self.commit_file(request.inode).await?;
+        let created = self.state.sessions.mutate(request).await?;
+        Ok(self.record_created_entry(&created))
+    }
+
+    pub async fn remove_entry(&self, removal: impl Into<Conditional<RemoveEntry>>) -> Result<()> {
+        let removal = removal.into();
+        check_name(&removal.request.name)?;
+        (self.leases()).refresh_parent(self.state.sessions.mutate(removal).await?);
+        Ok(())
+    }
+
+    /// Commits the buffered writes of the moved file or tree first, so the new name never shows an
+    /// incomplete file (P2).
+    pub async fn rename_entry(&self, rename: impl Into<Conditional<RenameEntry>>) -> Result<()> {
+        let rename = rename.into();
+        let request = &rename.request;
+        check_name(&request.source_name)?;
+        check_name(&request.target_name)?;
+        let source = (request.source_parent, &request.source_name);
+        let target = (request.target_parent, &request.target_name);
+        self.commit_entry(source).await?;
+        if request.mode == RenameMode::Exchange {
+            self.commit_entry(target).await?;
+        }
+        let (leases, mut keys) = (self.leases(), request.list_changed_keys());
+        // The reply has the new times of the source's parent only.
+        keys.extend((target.0 != source.0).then(|| CacheKey::for_inode(target.0)));
+        let _guard = leases.begin_mutation(keys);
+        leases.refresh_parent(self.state.sessions.mutate(rename).await?);
+        Ok(())
+    }
+
+    async fn create_inode(&self, request: CreateInode) -> Result<Attributes> {
+        let created = self.state.sessions.mutate(request).await?;
+        Ok(self.record_created_entry(&created))
+    }
+
+    pub(crate) fn record_created_entry(&self, created: &CreatedEntry) -> Attributes {
+        self.leases().refresh_parent(created.parent_attributes);
+        self.observe_attributes(created.attributes, None)
+    }
+
+    /// Sends a query that names this mount's session with `shard`.
+    pub(crate) async fn call_in_session<R: ShardRequest>(
+        &self,
+        shard: ShardId,
+        create_request: impl Fn(SessionId) -> R,
+    ) -> Result<R::Response> {
+        loop {
+            let session = self.state.sessions.wait_for_session(shard).await;
+            match self.cluster().call_shard(&create_request(session)).await {
+                Err(Error::SessionExpired { .. }) => {}
+                result => return result,
+            }
+            tokio::time::sleep(SESSION_RETRY_INTERVAL).await;
+        }
+    }
+}
+
+fn check_name(name: &[u8]) -> Result<()> {
+    if name.len() > MAX_NAME_BYTES {
+        return Err(FileError::NameTooLong.into());
+    }
+    Ok(())
+}

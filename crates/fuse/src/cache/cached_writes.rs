@@ -1,0 +1,311 @@
+//! The writes that the kernel copies into its pages before it sends them.
+//!
+//! It unlocks each complete page in between. So the page can be stored to and written back, with newer
+//! bytes than the request has, or be dropped and filled again, with older ones.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::RequestId;
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use shinglefs_client::{ChangeKind, PAGE_BYTES};
+
+use crate::convert::RequestResult;
+use crate::kernel::loopback::LoopbackFile;
+use crate::requests::open_file::OpenFile;
+use crate::requests::pending::PendingRequests;
+
+/// Only a request between a write's copy and its arrival matters.
+const MAX_REQUEST_COUNT: usize = 256;
+/// A writer holds the lock of its last page until the reply if that page is incomplete, and so unreadable.
+pub const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
+/// A write-back by invalidation can wait for that page too.
+const WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds the wait for the next request of a call.
+const CONTINUATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The requests on one file that may have overtaken a cached write.
+#[derive(Default)]
+pub struct RacingRequests {
+    state: Mutex<State>,
+    /// Of the fills, write-backs and cached writes in progress, for which an invalidation may wait.
+    pub locked_ranges: PendingRequests<Range<u64>>,
+}
+
+#[derive(Default)]
+struct State {
+    write_backs: VecDeque<(u64, Range<u64>)>,
+    /// The fills that have followed an invalidation, each with `invalidation_count` at that time.
+    refills: VecDeque<(u64, Range<u64>)>,
+    invalidation_count: u64,
+    finished_invalidation_count: u64,
+    /// The number of invalidations that had finished before the latest write.
+    earlier_invalidation_count: u64,
+}
+
+fn add_request(requests: &mut VecDeque<(u64, Range<u64>)>, id: u64, range: Range<u64>) {
+    if requests.len() >= MAX_REQUEST_COUNT {
+        requests.pop_front();
+    }
+    requests.push_back((id, range));
+}
+
+fn intersect_ranges(first: &Range<u64>, second: &Range<u64>) -> Option<Range<u64>> {
+    Some(first.start.max(second.start)..first.end.min(second.end)).filter(|range| !range.is_empty())
+}
+
+impl State {
+    /// Forgets the pages of `range` that were filled before the invalidation `number`.
+    fn remove_refills(&mut self, range: &Range<u64>, number: u64) {
+        let page_bytes = rustix::param::page_size() as u64;
+        let end = range.end.checked_next_multiple_of(page_bytes);
+        let rests = [
+            0..range.start - range.start % page_bytes,
+            end.unwrap_or(u64::MAX)..u64::MAX,
+        ];
+        for (count, refill) in std::mem::take(&mut self.refills) {
+            if count >= number {
+                self.refills.push_back((count, refill));
+            } else {
+                let parts = rests
+                    .iter()
+                    .filter_map(|rest| intersect_ranges(rest, &refill));
+                self.refills.extend(parts.map(|part| (count, part)));
+            }
+        }
+    }
+}
+
+impl RacingRequests {
+    /// Call it before the write-back begins in the client.
+    pub fn record_write_back(&self, id: RequestId, range: Range<u64>) {
+        add_request(&mut self.state.lock().write_backs, id.0, range);
+    }
+
+    /// Call it before the fill begins in the client.
+    pub fn record_fill(&self, range: Range<u64>) {
+        let state = &mut *self.state.lock();
+        if state.invalidation_count > state.earlier_invalidation_count {
+            add_request(&mut state.refills, state.invalidation_count, range);
+        }
+    }
+
+    /// Drop the result once the kernel has dropped the pages of `range`.
+    pub fn record_invalidation(self: &Arc<Self>, range: Range<u64>) -> impl Drop + use<> {
+        let mut state = self.state.lock();
+        state.invalidation_count += 1;
+        let number = state.invalidation_count;
+        scopeguard::guard(self.clone(), move |requests| {
+            let mut state = requests.state.lock();
+            state.finished_invalidation_count += 1;
+            state.remove_refills(&range, number);
+        })
+    }
+
+    /// Returns the parts of `range` that the kernel has written back after it sent the write `id`.
+    fn list_written_ranges(&self, id: RequestId, range: &Range<u64>) -> Vec<Range<u64>> {
+        (self.state.lock().write_backs.iter())
+            .filter(|(other_id, _)| *other_id > id.0)
+            .filter_map(|(_, other)| intersect_ranges(other, range))
+            .collect()
+    }
+
+    /// Returns the part of `range` whose pages may have been filled after the write was copied.
+    fn find_refilled_range(&self, range: &Range<u64>) -> Option<Range<u64>> {
+        (self.state.lock().refills.iter())
+            .filter_map(|(_, refill)| intersect_ranges(refill, range))
+            .reduce(|first, second| first.start.min(second.start)..first.end.max(second.end))
+    }
+
+    /// The inode's lock lets the kernel copy the next write only after the reply to a write or truncation.
+    pub fn record_reply(&self) {
+        let mut state = self.state.lock();
+        state.earlier_invalidation_count = state.finished_invalidation_count;
+        state.refills.clear();
+    }
+}
+
+/// Waits until the append in progress has ended. The next holder of the inode's lock may wait for its
+/// commit, but the kernel's size shows an end at `end_offset` too, unless the mount may have set that size.
+async fn wait_for_append(open: &OpenFile, end_offset: u64) {
+    let Some(file) = LoopbackFile::find(&open.cache).await else {
+        return tokio::time::sleep(LOCKED_PAGE_TIMEOUT).await;
+    };
+    let (mut lock_wait, mut interval) =
+        (pin!(file.wait_for_inode_lock()), Duration::from_millis(1));
+    while tokio::time::timeout(interval, &mut lock_wait)
+        .await
+        .is_err()
+        && (file.get_size().await.ok() != Some(end_offset)
+            || open.file.get_cached_attributes().size_bytes >= end_offset)
+    {
+        interval *= 2;
+    }
+}
+
+/// A cached write that has begun as a change in the client.
+pub struct CachedWrite<'a> {
+    open: &'a Arc<OpenFile>,
+    range: Range<u64>,
+    refilled_range: Option<Range<u64>>,
+}
+
+impl<'a> CachedWrite<'a> {
+    pub fn new(open: &'a Arc<OpenFile>, range: Range<u64>) -> Self {
+        open.cache.state.lock().add_pages(range.end);
+        let refilled_range = open.cache.racing_requests.find_refilled_range(&range);
+        Self {
+            open,
+            range,
+            refilled_range,
+        }
+    }
+
+    fn get_indexes(&self, range: &Range<u64>) -> Range<usize> {
+        (range.start - self.range.start) as usize..(range.end - self.range.start) as usize
+    }
+
+    /// Returns the bytes to write for the `data` of the request `id`.
+    pub fn prepare_data(&self, id: RequestId, mut data: Bytes) -> Bytes {
+        let requests = &self.open.cache.racing_requests;
+        for range in requests.list_written_ranges(id, &self.range) {
+            let mut newer_data = Vec::from(data);
+            (self.open.file).read_bases(range.start, &mut newer_data[self.get_indexes(&range)]);
+            data = newer_data.into();
+        }
+        data
+    }
+
+    /// Records those bytes as the base of their pages, once they are buffered.
+    pub fn record_bases(&self, data: &[u8], is_append: bool) {
+        let Range { start, end } = self.range;
+        let refilled_range = self.refilled_range.clone().unwrap_or(end..end);
+        for range in [start..refilled_range.start, refilled_range.end..end] {
+            (self.open.file).record_cached_write(range.start, &data[self.get_indexes(&range)]);
+        }
+        if is_append {
+            self.open.file.record_cached_append(&self.range);
+        }
+        self.open.retire_page_bases();
+    }
+
+    /// Call it before an unknown caller's append is buffered. The kernel ends a request after a first page
+    /// that it has not read, so such a request commits with the next one, or once its call has ended.
+    ///
+    /// Returns whether this is one.
+    pub fn begin_append_group(&self) -> bool {
+        let Range { start, end } = self.range;
+        if start.next_multiple_of(rustix::param::page_size() as u64) != end {
+            return false;
+        }
+        let (open, group) = (self.open.clone(), self.open.file.begin_append_group());
+        tokio::spawn(async move {
+            let _ = tokio::time::timeout(CONTINUATION_TIMEOUT, wait_for_append(&open, end)).await;
+            open.file.end_append_group(Some(group));
+        });
+        true
+    }
+
+    /// Call it once reads return the new bytes.
+    pub async fn finish_write(&self, is_append: bool) {
+        let cache = &self.open.cache;
+        if let Some(refilled_range) = self.refilled_range.clone() {
+            self.drop_unlocked_pages(refilled_range).await;
+        }
+        // Another mount may have written at the kernel's size.
+        if is_append {
+            // A wait would usually meet a locked page.
+            cache.start_invalidation(self.range.clone());
+        } else {
+            let padding_range = cache.state.lock().take_exposed_padding(self.range.start);
+            if let Some(padding_range) = padding_range {
+                self.drop_unlocked_pages(padding_range).await;
+                cache.wait_for_readers(self.range.end).await;
+            }
+        }
+        cache
+            .state
+            .lock()
+            .finish_cached_write(self.range.end, is_append);
+        cache.racing_requests.record_reply();
+    }
+
+    /// Call it if `data` is refused, after the end of its change. In a dirty page, the kernel's copy may have
+    /// replaced stores, and cannot be undone. So the bytes up to the last such page count as stores.
+    ///
+    /// Returns their number.
+    pub async fn keep_dirty_prefix(&self, id: RequestId, data: &[u8]) -> RequestResult<u32> {
+        let (file, cache, range) = (&self.open.file, self.open.cache.clone(), self.range.clone());
+        let write_back = tokio::spawn(async move { cache.collect_stores(range).await });
+        let _ = tokio::time::timeout(WRITE_BACK_TIMEOUT, write_back).await;
+        let requests = &self.open.cache.racing_requests;
+        let dirty_ranges = RangeSet::from_iter(requests.list_written_ranges(id, &self.range));
+        let start = self.range.start;
+        let prefix = start..dirty_ranges.last().map_or(start, |range| range.end);
+        for gap in Vec::from_iter(dirty_ranges.gaps(&prefix)) {
+            let offset = gap.start - gap.start % PAGE_BYTES as u64;
+            let head_bytes = (gap.start - offset) as usize;
+            let length_bytes = (gap.end - offset) as usize;
+            let mut pages = file.read(offset, length_bytes).await?.concat();
+            pages.resize(length_bytes, 0);
+            // A page that the write has created has no base yet.
+            file.record_cached_write(gap.start, &pages.split_off(head_bytes));
+            file.read_bases(offset, &mut pages);
+            pages.extend(&data[(gap.start - start) as usize..(gap.end - start) as usize]);
+            let write_back = file.begin_change(ChangeKind::WriteBack, offset..gap.end);
+            file.write_pages(&write_back, offset, &pages).await;
+        }
+        Ok((prefix.end - start) as u32)
+    }
+
+    /// Call it if the write has failed, whose bytes newer kernels leave in their pages.
+    pub async fn undo_copy(&self) {
+        self.drop_unlocked_pages(self.range.clone()).await;
+    }
+
+    async fn drop_unlocked_pages(&self, range: Range<u64>) {
+        let _ = tokio::time::timeout(
+            LOCKED_PAGE_TIMEOUT,
+            self.open.cache.start_invalidation(range),
+        )
+        .await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_fill_between_invalidation_and_next_write_may_lack_that_write() {
+        let requests = Arc::<RacingRequests>::default();
+        let find_range = || requests.find_refilled_range(&(5..9));
+        requests.record_fill(0..100);
+        let invalidation = requests.record_invalidation(0..u64::MAX);
+        assert_eq!(find_range(), None);
+        requests.record_reply();
+        requests.record_fill(0..100);
+        drop(invalidation);
+        assert_eq!(find_range(), Some(5..9));
+        drop(requests.record_invalidation(50..u64::MAX));
+        assert_eq!(find_range(), None);
+        requests.record_reply();
+        requests.record_fill(0..100);
+        assert_eq!(find_range(), None);
+    }
+
+    #[test]
+    fn only_later_write_back_replaces_bytes_of_write() {
+        let requests = RacingRequests::default();
+        for (id, range) in [(2, 0..10), (6, 10..20), (8, 20..30)] {
+            requests.record_write_back(RequestId(id), range);
+        }
+        let actual = requests.list_written_ranges(RequestId(4), &(5..25));
+        assert_eq!(actual, [10..20, 20..25]);
+    }
+}

@@ -1,0 +1,230 @@
+//! The arguments of a write that its requests omit: `RWF_APPEND`, `RWF_NOAPPEND` and the total length.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::spawn_blocking;
+
+use crate::context::callers::{Caller, SystemCall};
+
+const RWF_APPEND: u64 = 0x10;
+const RWF_NOAPPEND: u64 = 0x20;
+/// The longest append that stays whole.
+pub const MAX_RECORD_BYTES: usize = 64 << 20;
+/// The kernel transfers less than this in one call.
+const MAX_CALL_BYTES: usize = 1 << 31;
+/// The kernel ends a direct request after this many pages of the caller's memory.
+const MAX_REQUEST_PAGE_COUNT: usize = 256;
+const MIN_PAGE_BYTES: usize = 4096;
+
+/// Bounds the memory of the records that are copied but not buffered yet.
+static RECORD_BUDGET: Semaphore = Semaphore::const_new(MAX_RECORD_BYTES);
+
+/// A write from its caller's memory.
+#[derive(Clone, Copy)]
+pub struct WriteCall {
+    pub caller: Caller,
+    /// Whether it appends, if its flags override the descriptor's `O_APPEND`.
+    pub append_override: Option<bool>,
+    pub is_asynchronous: bool,
+    /// `None` if it is not known which of an `io_submit`'s appends this is.
+    pub source: Option<WriteSource>,
+}
+
+/// `count` bytes or vectors at `address`.
+#[derive(Clone, Copy, PartialEq)]
+pub struct WriteSource {
+    pub address: usize,
+    pub count: usize,
+    pub is_vectored: bool,
+}
+
+pub fn to_append_override(flags: u64) -> Option<bool> {
+    let flags = flags & (RWF_APPEND | RWF_NOAPPEND);
+    (flags != 0).then_some(flags == RWF_APPEND)
+}
+
+impl WriteCall {
+    /// Returns `None` unless `call` is a synchronous write.
+    pub fn new(call: SystemCall) -> Option<Self> {
+        let [_, address, count, .., flags] = call.arguments;
+        let (is_vectored, append_override) = match call.number {
+            libc::SYS_write | libc::SYS_pwrite64 => (false, None),
+            libc::SYS_writev | libc::SYS_pwritev => (true, None),
+            libc::SYS_pwritev2 => (true, to_append_override(flags)),
+            _ => return None,
+        };
+        (append_override.is_none() || !call.caller.is_dumping_core()).then_some(Self {
+            caller: call.caller,
+            append_override,
+            is_asynchronous: false,
+            source: Some(WriteSource {
+                address: address as usize,
+                count: count as usize,
+                is_vectored,
+            }),
+        })
+    }
+
+    /// Whether a direct request of `request_bytes` may be followed by another of this call.
+    pub fn may_exceed_request(&self, request_bytes: usize) -> bool {
+        self.source.is_none_or(|source| match source.is_vectored {
+            true => {
+                (request_bytes / MIN_PAGE_BYTES).saturating_add(source.count.saturating_mul(2))
+                    >= MAX_REQUEST_PAGE_COUNT
+            }
+            false => source.count > request_bytes,
+        })
+    }
+
+    /// Whether the call's bytes begin with `data`. After an asynchronous write, its thread can be in another.
+    pub async fn has_prefix(self, data: &Bytes) -> bool {
+        let indexes = 0..data.len();
+        let read = spawn_blocking(move || self.read_bytes(indexes));
+        matches!(read.await, Ok(Some(prefix)) if prefix == *data)
+    }
+
+    /// Returns the number of the call's bytes, or a bound on it.
+    pub async fn count_bytes(self) -> u64 {
+        let buffers = spawn_blocking(move || self.list_buffers(0..MAX_CALL_BYTES)).await;
+        let sum_lengths =
+            |buffers: Vec<[usize; 2]>| buffers.iter().map(|[_, length_bytes]| length_bytes).sum();
+        buffers.ok().flatten().map_or(MAX_CALL_BYTES, sum_lengths) as u64
+    }
+
+    /// Returns those of the call's bytes that have `indexes`. It blocks.
+    pub fn read_bytes(self, indexes: Range<usize>) -> Option<Vec<u8>> {
+        self.caller.read_memory(&self.list_buffers(indexes)?)
+    }
+
+    /// Returns all bytes of an append at `offset` if they begin with `data` and exceed it. Otherwise
+    /// returns a bound on their number.
+    async fn read_record(
+        self, offset: u64, data: &Bytes,
+    ) -> Result<(Bytes, SemaphorePermit<'static>), usize> {
+        let buffers = spawn_blocking(move || self.list_buffers(0..MAX_CALL_BYTES)).await;
+        let buffers = buffers.ok().flatten().ok_or(MAX_CALL_BYTES)?;
+        let length_bytes: usize = buffers.iter().map(|[_, length_bytes]| length_bytes).sum();
+        if !(data.len() + 1..=MAX_RECORD_BYTES).contains(&length_bytes)
+            || self
+                .caller
+                .has_size_limit_below(offset + length_bytes as u64)
+        {
+            return Err(length_bytes);
+        }
+        let permit = RECORD_BUDGET.acquire_many(length_bytes as u32).await;
+        let record = spawn_blocking(move || self.caller.read_memory(&buffers)).await;
+        let record = record
+            .ok()
+            .flatten()
+            .filter(|record| record.starts_with(data));
+        Ok((
+            record.ok_or(length_bytes)?.into(),
+            permit.expect("the semaphore is never closed"),
+        ))
+    }
+
+    /// Returns the addresses and lengths of the same bytes as [`Self::read_bytes`]. It blocks.
+    fn list_buffers(self, mut indexes: Range<usize>) -> Option<Vec<[usize; 2]>> {
+        let WriteSource {
+            address,
+            count,
+            is_vectored,
+        } = self.source?;
+        let mut buffers = vec![[address, count]];
+        if is_vectored {
+            let length_bytes = count.min(libc::UIO_MAXIOV as usize) * size_of::<libc::iovec>();
+            let vectors = self.caller.read_memory(&[[address, length_bytes]])?;
+            let words = Vec::from_iter(
+                vectors
+                    .as_chunks()
+                    .0
+                    .iter()
+                    .copied()
+                    .map(usize::from_ne_bytes),
+            );
+            buffers = words.as_chunks().0.to_vec();
+        }
+        for [address, length_bytes] in &mut buffers {
+            let [start, end] = [indexes.start, indexes.end].map(|index| index.min(*length_bytes));
+            (*address, *length_bytes) = (address.wrapping_add(start), end - start);
+            indexes = indexes.start - start..indexes.end - end;
+        }
+        Some(buffers)
+    }
+}
+
+/// The part of an append whose requests are still to come.
+struct Remainder {
+    caller: Caller,
+    offset: u64,
+    max_length_bytes: usize,
+    /// Set if it has been buffered with the first request.
+    data: Option<Bytes>,
+}
+
+/// Buffers the whole record of a handle's append with its first request, so that it commits at once.
+#[derive(Default)]
+pub struct WholeAppends(Mutex<Option<Remainder>>);
+
+impl WholeAppends {
+    pub fn has_buffered_remainder(&self) -> bool {
+        self.0
+            .lock()
+            .as_ref()
+            .is_some_and(|remainder| remainder.data.is_some())
+    }
+
+    /// Whether the latest append of `caller` has a further request at `offset`.
+    pub fn expects_request(&self, caller: Caller, offset: u64) -> bool {
+        self.0.lock().as_ref().is_some_and(|remainder| {
+            let length_bytes = remainder.data.as_ref().map_or(1, Bytes::len) as u64;
+            remainder.caller == caller
+                && (remainder.offset..remainder.offset + length_bytes).contains(&offset)
+        })
+    }
+
+    /// Call it after a failed request, which is the last of its call.
+    pub fn end_call(&self) {
+        *self.0.lock() = None;
+    }
+
+    /// Returns the bytes to buffer for a request with `data`. Keep the permit until they are buffered.
+    ///
+    /// The inode's lock keeps other writes from coming between the requests of a call. So any other
+    /// request than the expected one shows that the previous call has ended early.
+    pub async fn select_data(
+        &self, caller: Caller, call: Option<WriteCall>, offset: u64, data: Bytes,
+    ) -> (Bytes, Option<SemaphorePermit<'static>>) {
+        let request_bytes = data.len();
+        let previous = self.0.lock().take().filter(|remainder| {
+            (remainder.caller, remainder.offset) == (caller, offset)
+                && (remainder.data.as_ref()).is_none_or(|expected| expected.starts_with(&data))
+        });
+        let (max_length_bytes, record, selection) = match (previous, call) {
+            (
+                Some(Remainder {
+                    data: Some(rest), ..
+                }),
+                _,
+            ) => (rest.len(), Some(rest), (Bytes::new(), None)),
+            (Some(remainder), _) => (remainder.max_length_bytes, None, (data, None)),
+            (None, None) => (MAX_CALL_BYTES, None, (data, None)),
+            (None, Some(call)) => match call.read_record(offset, &data).await {
+                Ok((record, permit)) => {
+                    (record.len(), Some(record.clone()), (record, Some(permit)))
+                }
+                Err(length_bytes) => (length_bytes, None, (data, None)),
+            },
+        };
+        *self.0.lock() = (max_length_bytes > request_bytes).then(|| Remainder {
+            caller,
+            offset: offset + request_bytes as u64,
+            max_length_bytes: max_length_bytes - request_bytes,
+            data: record.map(|record| record.slice(request_bytes..)),
+        });
+        selection
+    }
+}

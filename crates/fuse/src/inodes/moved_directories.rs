@@ -1,0 +1,143 @@
+//! Moves the dentry of a directory in use to where another mount has moved the directory.
+//!
+//! The kernel answers `..`, `getcwd` and `flock` on a directory from its dentry, without a request.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::INodeNo;
+use shinglefs_client::Client;
+use shinglefs_protocol::InodeId;
+
+use crate::context::callers::Caller;
+use crate::expiring_map::ExpiringMap;
+use crate::inodes::aliases::Location;
+use crate::inodes::table::Nodes;
+use crate::kernel::node_calls::{CALL_TIMEOUT, LOCK_TIMEOUT, LONG_LOCK_TIMEOUT, NodeCalls};
+
+/// A search costs two requests for each ancestor, and fails for a directory outside the mount's root.
+const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// These hold the locks that a move needs.
+const RENAME_CALLS: &[libc::c_long] = &[
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_rename,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_renameat,
+    libc::SYS_renameat2,
+];
+
+pub struct MovedDirectories {
+    client: Client,
+    nodes: Arc<Nodes>,
+    calls: NodeCalls,
+    failed_searches: ExpiringMap<INodeNo, ()>,
+}
+
+impl MovedDirectories {
+    pub fn new(client: Client, calls: NodeCalls) -> Self {
+        Self {
+            client,
+            nodes: calls.nodes.clone(),
+            calls,
+            failed_searches: ExpiringMap::new(SEARCH_RETRY_DELAY),
+        }
+    }
+
+    /// Call it before a reply to `GETATTR`, which precedes each step from `node` to its parent.
+    pub async fn update_location(&self, node: INodeNo) {
+        self.attach_node(node, false, LONG_LOCK_TIMEOUT).await;
+    }
+
+    /// Call it after a failed lookup of an old name may have invalidated the dentry of `node`.
+    pub async fn restore_dentry(&self, node: INodeNo) {
+        self.attach_node(node, true, LOCK_TIMEOUT).await;
+    }
+
+    /// Call it before a lookup returns the directory `inode`. An alias would not have its locks.
+    pub async fn move_open_node(&self, thread_id: u32, inode: InodeId, location: &Location) {
+        let Some(node) = self
+            .nodes
+            .directories
+            .read()
+            .find_moved_open_node(inode, location.0)
+        else {
+            return;
+        };
+        let move_directory = async {
+            if let Some(caller) = Caller::from_thread_id(thread_id)
+                && let Some(call) = caller.read_system_call(LOCK_TIMEOUT).await
+                && RENAME_CALLS.contains(&call.number)
+            {
+                return;
+            }
+            self.calls
+                .move_directory(node, location.clone(), true, LONG_LOCK_TIMEOUT)
+                .await;
+        };
+        Box::pin(move_directory).await;
+    }
+
+    async fn attach_node(&self, node: INodeNo, is_invalidated: bool, lock_timeout: Duration) {
+        let (inode, location, is_attached) = {
+            let directories = self.nodes.directories.read();
+            let Some(location) = directories.find_location(node) else {
+                return;
+            };
+            // Two nodes of one directory would invalidate each other in turn.
+            let attached_inode = directories
+                .find_node(location)
+                .map(|id| directories.get_inode(id));
+            let inode = directories.get_inode(node);
+            (
+                inode,
+                location.clone(),
+                !is_invalidated && attached_inode == Some(inode),
+            )
+        };
+        let attach = async {
+            let location = match self.nodes.is_at_location(inode, &location).await {
+                true if is_attached => return Some(true),
+                true => location,
+                false => self.search_location(inode).await?,
+            };
+            // A late reply for the old name creates an alias, which must not displace the older node.
+            let attached_node = self.nodes.directories.read().find_node(&location);
+            let node = attached_node
+                .filter(|other| {
+                    is_invalidated && other.0 < node.0 && self.nodes.get_inode(*other) == inode
+                })
+                .unwrap_or(node);
+            Some(
+                self.calls
+                    .move_directory(node, location, false, lock_timeout)
+                    .await,
+            )
+        };
+        if self.failed_searches.get(&node).is_none()
+            && tokio::time::timeout(CALL_TIMEOUT, Box::pin(attach)).await != Ok(Some(true))
+            && !is_invalidated
+        {
+            self.failed_searches.insert(node, ());
+        }
+    }
+
+    /// Asks the shards for the path of `directory`, and makes the kernel look its parent up.
+    async fn search_location(&self, mut directory: InodeId) -> Option<Location> {
+        let (root, mut names) = (self.nodes.get_inode(INodeNo::ROOT), Vec::new());
+        while directory != root {
+            let name;
+            (directory, name) = self.client.find_directory_entry(directory).await.ok()??;
+            names.push(name);
+        }
+        names.reverse();
+        let name = names.pop()?;
+        let path = PathBuf::from_iter(names.iter().map(|name| OsStr::from_bytes(name)));
+        self.calls.resolve_path(&path).await.ok()?;
+        let directories = self.nodes.directories.read();
+        let find_child = |parent, name| directories.find_node(&(parent, name));
+        Some((names.into_iter().try_fold(INodeNo::ROOT, find_child)?, name))
+    }
+}

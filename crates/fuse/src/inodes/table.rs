@@ -1,0 +1,277 @@
+//! The inodes that the kernel holds, and what it has been told about each.
+
+use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use bytes::Bytes;
+use fuser::INodeNo;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use shinglefs_client::Client;
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::{Attributes, FileKind};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::MountOptions;
+use crate::cache::pages::PageCache;
+use crate::cache::size::InodeLock;
+use crate::convert::RequestResult;
+use crate::inodes::aliases::{DirectoryNodes, Location};
+use crate::inodes::limit::{NodeLimit, evict_nodes};
+use crate::kernel::loopback::DIRECTORY_NODE;
+use crate::kernel::notify::{Kernel, run_kernel_call};
+use crate::requests::permissions::KernelPermissions;
+
+pub type LocationHash = u64;
+
+pub struct Node {
+    lookup_count: u64,
+    /// `None` once the inode has been seen in two directories.
+    pub parent: Option<InodeId>,
+    /// Where the latest lookup found it.
+    pub location: LocationHash,
+    pub permissions: KernelPermissions,
+    /// The latest that the kernel was told, unless it is a regular file.
+    attributes: Option<Box<Attributes>>,
+    /// The extended attributes that were set after the shard had deleted the inode.
+    pub local_xattrs: Box<[(Bytes, Bytes)]>,
+    /// Where and when threads outside the mount's pid namespace have last found it.
+    pub anonymous_lookups: Vec<(Location, Instant)>,
+    /// No call has held the lock of this directory since before this time.
+    pub unlocked_time: Instant,
+    /// The removals of its present or former names whose callers may not have decremented the kernel's count.
+    pub removal_count: u32,
+    /// It exists for a regular file.
+    pub cache: Option<Arc<PageCache>>,
+    /// A task that keeps the file alive on its shard.
+    pub hold: Option<AbortOnDropHandle<()>>,
+}
+
+impl Node {
+    pub fn add_parent(&mut self, parent: InodeId) {
+        self.parent.take_if(|known_parent| *known_parent != parent);
+    }
+
+    /// Without a `request_time`, they count as older than those of any report.
+    fn record_attributes(&mut self, attributes: &Attributes, request_time: Option<Instant>) {
+        if self
+            .permissions
+            .record_report(attributes.permissions(), request_time)
+            && let Some(latest) = &mut self.attributes
+        {
+            **latest = *attributes;
+        }
+    }
+}
+
+pub struct Nodes {
+    pub directories: RwLock<DirectoryNodes>,
+    /// By node id. It has no aliases of files.
+    inodes: Mutex<FxHashMap<InodeId, Node>>,
+    /// The lookup count of [`DIRECTORY_NODE`].
+    loopback_lookup_count: AtomicU64,
+    limit: Mutex<NodeLimit>,
+    client: Client,
+    kernel: Arc<Kernel>,
+}
+
+impl Nodes {
+    pub fn new(client: Client, kernel: Arc<Kernel>, options: &MountOptions) -> Self {
+        let limit = NodeLimit::new(options.node_bytes);
+        client.limit_leases(limit.max_count);
+        Self {
+            directories: RwLock::new(DirectoryNodes::new(options.root.clone())),
+            inodes: Mutex::default(),
+            loopback_lookup_count: AtomicU64::new(0),
+            limit: limit.into(),
+            client,
+            kernel,
+        }
+    }
+
+    pub fn get_inode(&self, node: INodeNo) -> InodeId {
+        self.directories.read().get_inode(node)
+    }
+
+    pub fn resolve_alias(&self, node: INodeNo) -> InodeId {
+        self.directories.read().resolve_alias(node)
+    }
+
+    /// Returns `None` unless the kernel holds `inode`.
+    pub fn access_node<T>(&self, inode: InodeId, access: impl FnOnce(&mut Node) -> T) -> Option<T> {
+        self.inodes.lock().get_mut(&inode).map(access)
+    }
+
+    pub fn find_cache(&self, inode: InodeId) -> Option<Arc<PageCache>> {
+        self.access_node(inode, |node| node.cache.clone())?
+    }
+
+    pub fn access_permissions<T>(
+        &self, node: INodeNo, access: impl FnOnce(&mut KernelPermissions) -> T,
+    ) -> Option<T> {
+        self.access_node(InodeId(node.0), |node| access(&mut node.permissions))
+    }
+
+    /// Returns the latest attributes that the kernel was told, unless `node` is a regular file.
+    pub fn find_attributes(&self, node: INodeNo) -> Option<Attributes> {
+        self.access_node(InodeId(node.0), |node| node.attributes.as_deref().copied())?
+    }
+
+    /// The result is the same for all nodes of the parent.
+    pub fn hash_location(&self, (parent, name): &Location) -> LocationHash {
+        FxBuildHasher.hash_one((self.get_inode(*parent), name))
+    }
+
+    /// Asks the shard, unless the name is leased.
+    pub async fn is_at_location(&self, inode: InodeId, (parent, name): &Location) -> bool {
+        let target = self
+            .client
+            .find_entry_target(self.get_inode(*parent), name)
+            .await;
+        target.is_ok_and(|target| target.inode == inode)
+    }
+
+    /// Counts a reply that gives the kernel a reference to the inode. Returns the node id for it.
+    pub fn add_lookup(&self, location: &Location, attributes: &Attributes) -> INodeNo {
+        let id = match attributes.kind {
+            FileKind::Directory => self
+                .directories
+                .write()
+                .add_lookup(location.clone(), *attributes),
+            _ => INodeNo(attributes.inode.0),
+        };
+        self.add_node_lookup(id, location, attributes);
+        id
+    }
+
+    /// Does the same under a new node id.
+    pub fn add_alias(&self, location: &Location, attributes: &Attributes) -> INodeNo {
+        let id = self
+            .directories
+            .write()
+            .add_alias(location.clone(), *attributes);
+        if attributes.kind == FileKind::Directory {
+            self.add_node_lookup(id, location, attributes);
+        }
+        id
+    }
+
+    fn add_node_lookup(&self, id: INodeNo, location: &Location, attributes: &Attributes) {
+        let (parent, location) = (self.get_inode(location.0), self.hash_location(location));
+        let create_cache = || {
+            Arc::new(PageCache::new(
+                self.client.clone(),
+                self.kernel.clone(),
+                attributes,
+            ))
+        };
+        let mut inodes = self.inodes.lock();
+        if self.limit.lock().record_count(inodes.len()) {
+            let nodes = Vec::from_iter(inodes.keys().step_by(2).map(|id| INodeNo(id.0)));
+            let kernel = self.kernel.clone();
+            tokio::spawn(run_kernel_call(move || evict_nodes(&kernel, &nodes)));
+        }
+        let node = inodes.entry(InodeId(id.0)).or_insert_with(|| Node {
+            lookup_count: 0,
+            parent: Some(parent),
+            location,
+            permissions: KernelPermissions::new(attributes.permissions()),
+            attributes: (attributes.kind != FileKind::Regular).then(|| Box::new(*attributes)),
+            local_xattrs: Box::default(),
+            anonymous_lookups: Vec::new(),
+            unlocked_time: Instant::now(),
+            cache: (attributes.kind == FileKind::Regular).then(create_cache),
+            hold: None,
+            removal_count: 0,
+        });
+        node.lookup_count += 1;
+        node.location = location;
+        node.add_parent(parent);
+        node.record_attributes(attributes, None);
+        if let Some(cache) = &node.cache {
+            // Of two concurrent first lookups, the kernel may apply either.
+            cache.state.lock().record_size(attributes.size_bytes);
+        }
+    }
+
+    /// Counts a further reference to `node`. Returns `false` unless the kernel holds it.
+    pub fn count_lookup(&self, node: INodeNo) -> bool {
+        if node == DIRECTORY_NODE {
+            self.loopback_lookup_count.fetch_add(1, Relaxed);
+        }
+        let mut directories = self.directories.write();
+        directories.count_lookup(node);
+        self.access_node(InodeId(node.0), |node| node.lookup_count += 1)
+            .is_some()
+    }
+
+    /// Whether the kernel holds [`DIRECTORY_NODE`], so that a loopback call needs no lock of the root.
+    pub fn has_loopback_directory(&self) -> bool {
+        self.loopback_lookup_count.load(Relaxed) > 0
+    }
+
+    pub fn forget_lookups(&self, node: INodeNo, lookup_count: u64) {
+        if node == DIRECTORY_NODE {
+            self.loopback_lookup_count.fetch_sub(lookup_count, Relaxed);
+        }
+        let mut directories = self.directories.write();
+        directories.forget_lookups(node, lookup_count);
+        if let Entry::Occupied(mut entry) = self.inodes.lock().entry(InodeId(node.0)) {
+            let node = entry.get_mut();
+            node.lookup_count = node.lookup_count.saturating_sub(lookup_count);
+            if node.lookup_count == 0 {
+                entry.remove();
+            }
+        }
+    }
+
+    /// Replaces [`Self::prepare_report`] for `SETATTR`, `LINK` and `CREATE`, whose replies the kernel
+    /// applies also if they are outdated.
+    pub async fn prepare_unconditional_report(
+        &self, attributes: &mut Attributes, request_time: Instant,
+    ) -> RequestResult<()> {
+        if let Some(cache) = self.find_cache(attributes.inode) {
+            cache.reserve_size(attributes).await?;
+        }
+        self.prepare_report(attributes, request_time, InodeLock::MayBeHeld)
+            .await
+    }
+
+    /// Call it before each reply with the attributes of an inode that the kernel may hold.
+    pub async fn prepare_report(
+        &self, attributes: &mut Attributes, request_time: Instant, inode_lock: InodeLock,
+    ) -> RequestResult<()> {
+        if attributes.kind == FileKind::Directory {
+            // No lookup returns the root.
+            if attributes.inode == self.get_inode(INodeNo::ROOT) {
+                self.add_node_lookup(
+                    INodeNo::ROOT,
+                    &(INodeNo::ROOT, Default::default()),
+                    attributes,
+                );
+            }
+            for id in self.directories.read().list_nodes(attributes.inode) {
+                self.access_node(InodeId(id.0), |node| {
+                    node.record_attributes(attributes, Some(request_time))
+                });
+            }
+            return Ok(());
+        }
+        let cache = self.access_node(attributes.inode, |node| {
+            node.record_attributes(attributes, Some(request_time));
+            node.cache.clone()
+        });
+        match cache.flatten() {
+            Some(cache) => {
+                cache
+                    .prepare_report(attributes, request_time, inode_lock)
+                    .await
+            }
+            None => Ok(()),
+        }
+    }
+}

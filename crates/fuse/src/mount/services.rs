@@ -1,0 +1,114 @@
+//! Connects the parts of a mount.
+
+use std::sync::Arc;
+
+use fuser::FileHandle;
+use shinglefs_client::Client;
+use tokio::runtime::Handle;
+
+use crate::MountOptions;
+use crate::inodes::table::Nodes;
+use crate::kernel::node_calls::NodeCalls;
+use crate::kernel::notify::Kernel;
+use crate::requests::attributes::InodeAttributes;
+use crate::requests::busy_poll::BusyPoller;
+use crate::requests::directories::DirectoryHandles;
+use crate::requests::dispatch::Dispatcher;
+use crate::requests::entries::Entries;
+use crate::requests::files::FileHandles;
+use crate::requests::lock_holders::{Fence, LockHolders, Sender};
+use crate::requests::permissions::PermissionChecker;
+use crate::requests::renames::Publisher;
+use crate::requests::write::FileWriter;
+use crate::requests::write::stalled::StalledWrites;
+
+pub struct Services {
+    pub client: Client,
+    pub kernel: Arc<Kernel>,
+    pub busy_poller: BusyPoller,
+    pub dispatcher: Arc<Dispatcher>,
+    pub lock_holders: Arc<LockHolders>,
+    pub nodes: Arc<Nodes>,
+    pub entries: Arc<Entries>,
+    pub permissions: Arc<PermissionChecker>,
+    pub attributes: Arc<InodeAttributes>,
+    pub files: FileHandles,
+    pub directories: DirectoryHandles,
+    pub writer: FileWriter,
+    pub publisher: Publisher,
+}
+
+impl Services {
+    pub fn new(
+        client: Client, kernel: Arc<Kernel>, options: &MountOptions, runtime: Handle,
+    ) -> Self {
+        client.set_spill_directory(options.spill_directory.clone());
+        let nodes = Arc::new(Nodes::new(client.clone(), kernel.clone(), options));
+        let permissions = Arc::new(PermissionChecker {
+            client: client.clone(),
+            nodes: nodes.clone(),
+            calls: NodeCalls {
+                kernel: kernel.clone(),
+                nodes: nodes.clone(),
+            },
+        });
+        let entries = Arc::new(Entries::new(permissions.clone()));
+        let attributes = Arc::new(InodeAttributes {
+            client: client.clone(),
+            nodes: nodes.clone(),
+        });
+        Self {
+            lock_holders: Arc::new(LockHolders::new(
+                client.clone(),
+                kernel.loopback.mount_point.device,
+            )),
+            busy_poller: BusyPoller::default(),
+            dispatcher: Arc::new(Dispatcher::new(runtime)),
+            files: FileHandles {
+                client: client.clone(),
+                features: kernel.features,
+                is_page_cache_bypassed: options.is_page_cache_bypassed,
+                nodes: nodes.clone(),
+                entries: entries.clone(),
+                attributes: attributes.clone(),
+                files: Default::default(),
+                storing_handles: Default::default(),
+            },
+            directories: DirectoryHandles::new(client.clone(), nodes.clone()),
+            writer: FileWriter {
+                client: client.clone(),
+                stalled_writes: StalledWrites::new(
+                    options.stalled_write_bytes,
+                    options.spill_directory.clone(),
+                ),
+            },
+            publisher: Publisher {
+                client: client.clone(),
+                nodes: nodes.clone(),
+                entries: entries.clone(),
+                permissions: permissions.clone(),
+            },
+            client,
+            kernel,
+            nodes,
+            entries,
+            permissions,
+            attributes,
+        }
+    }
+
+    pub fn record_opener(&self, handle: FileHandle, sender: Sender) {
+        self.files.record_opener(handle, sender.caller);
+        if let Some(open) = self.files.find_file(handle) {
+            self.lock_holders.record_opener(&open, sender);
+        }
+    }
+
+    pub fn create_fence(&self, sender: Option<Sender>) -> Fence<'_> {
+        Fence {
+            holders: &self.lock_holders,
+            files: &self.files,
+            sender,
+        }
+    }
+}

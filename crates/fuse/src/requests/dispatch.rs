@@ -1,0 +1,111 @@
+//! Runs requests, and abandons those whose caller has been killed.
+//!
+//! Invariant: a FUSE thread never waits for the cluster or for another request. It polls a request
+//! once, which answers whatever is cached or queues its RPC, and otherwise leaves it to the runtime.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use fuser::{Errno, RequestId};
+use futures::FutureExt;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::context::callers::Caller;
+use crate::convert::RequestResult;
+
+/// The kernel interrupts a request only for its first signal, and does not say whether that is fatal.
+/// So a waiting request checks its caller at this interval.
+const KILL_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// An interrupt can arrive before its request has begun to wait for it.
+const INTERRUPT_RETENTION: Duration = Duration::from_secs(60);
+
+/// Whether the caller may repeat a request that was abandoned.
+#[derive(Clone, Copy)]
+pub enum RequestKind {
+    /// It fails with `EINTR`.
+    Repeatable,
+    /// It may still take effect, and fails with `EIO`.
+    Mutation,
+    /// The same, for a request that applies its sender's fence itself.
+    Write,
+    /// The same, for a request that only completes earlier changes.
+    Commit,
+}
+
+/// Polls `task` once on this thread, and spawns it unless that completes it.
+pub fn poll_or_spawn(task: impl Future<Output = ()> + Send + 'static) {
+    let mut task = Box::pin(task);
+    if task.as_mut().now_or_never().is_none() {
+        tokio::spawn(task);
+    }
+}
+
+pub struct Dispatcher {
+    pub runtime: Handle,
+    /// When each recently interrupted request was interrupted.
+    interrupt_times: watch::Sender<BTreeMap<u64, Instant>>,
+}
+
+impl Dispatcher {
+    pub fn new(runtime: Handle) -> Self {
+        Self {
+            runtime,
+            interrupt_times: watch::Sender::default(),
+        }
+    }
+
+    pub fn run_request<T: Send>(
+        &self, caller: Option<Caller>, kind: RequestKind,
+        operation: impl Future<Output = RequestResult<T>> + Send + 'static,
+        respond: impl FnOnce(RequestResult<T>) + Send + 'static,
+    ) {
+        let _context = self.runtime.enter();
+        let errno = match kind {
+            RequestKind::Repeatable => Errno::EINTR,
+            RequestKind::Mutation | RequestKind::Write | RequestKind::Commit => Errno::EIO,
+        };
+        poll_or_spawn(async move {
+            let abandonment = async {
+                sleep(KILL_POLL_INTERVAL).await;
+                while !caller.is_some_and(Caller::is_killed) {
+                    sleep(KILL_POLL_INTERVAL).await;
+                }
+            };
+            let mut operation = pin!(Some(operation));
+            let result = tokio::select! {
+                biased;
+                result = operation.as_mut().as_pin_mut().expect("it was just set") => Some(result),
+                () = abandonment => None,
+            };
+            // A `FLUSH` must still release its owner's locks.
+            if result.is_some() || !matches!(kind, RequestKind::Commit) {
+                operation.set(None);
+            }
+            respond(result.unwrap_or(Err(errno.into())));
+            if let Some(operation) = operation.as_pin_mut() {
+                let _ = operation.await;
+            }
+        });
+    }
+
+    pub fn record_interrupt(&self, id: RequestId) {
+        self.interrupt_times.send_modify(|times| {
+            while let Some(oldest) = times.first_entry()
+                && oldest.get().elapsed() > INTERRUPT_RETENTION
+            {
+                oldest.remove();
+            }
+            times.entry(id.0).or_insert_with(Instant::now);
+        });
+    }
+
+    /// Returns the time of the interrupt.
+    pub async fn wait_for_interrupt(&self, id: RequestId) -> Instant {
+        let mut receiver = self.interrupt_times.subscribe();
+        let times = receiver.wait_for(|times| times.contains_key(&id.0)).await;
+        times.expect("self has the sender")[&id.0]
+    }
+}

@@ -1,0 +1,960 @@
+//! Translates each FUSE request into a call of the service that answers it.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use fuser::{
+    Errno, FallocateFlags, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, KernelConfig,
+    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs,
+    ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
+    XattrFlags,
+};
+use rustix::fs::{Access, OFlags};
+use rustix::thread::CapabilitySet;
+use shinglefs_client::{ChangeKind, SeekTarget};
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::activity::Operation;
+use shinglefs_protocol::file::{Attributes, CLUSTER_XATTR, FileLock, RenameMode};
+
+use crate::cache::size::InodeLock;
+use crate::context::callers::Caller;
+use crate::context::descriptors::send_handle;
+use crate::convert::{
+    READ_BLOCK_BYTES, RequestResult, has_flag, to_bytes, to_file_kind, to_new_inode,
+};
+use crate::inodes::aliases::convert_for_removed_node;
+use crate::kernel::barrier::MARKER_NAME;
+use crate::kernel::loopback::WRITE_BACK_NODE;
+use crate::kernel::node_calls::NodeCall;
+use crate::mount::capabilities::{KernelFeatures, request_capabilities};
+use crate::mount::services::Services;
+use crate::requests::accounting::Call;
+use crate::requests::attributes::AttributeChange;
+use crate::requests::credentials::Requester;
+use crate::requests::dispatch::RequestKind::{Commit, Mutation, Repeatable, Write};
+use crate::requests::dispatch::poll_or_spawn;
+use crate::requests::entries::NewContent;
+use crate::requests::files::{OpenRequest, get_required_access};
+use crate::requests::lock_holders::Sender;
+use crate::requests::locks::{create_flock, create_range_lock, send_conflict, set_lock};
+use crate::requests::privileges::{SETGID, SETUID, UnprivilegedCaller};
+use crate::requests::replies::{
+    MIN_DIRECTORY_ENTRY_BYTES, send_attributes, send_buffers, send_created_file, send_empty,
+    send_entry, send_listing, send_statistics, send_xattr,
+};
+use crate::requests::write::WriteRequest;
+use crate::requests::xattrs::{Xattrs, is_xattr_supported};
+
+/// `FUSE_INIT` sets `features`. The caller then sets `services`, before the session runs.
+#[derive(Clone, Default)]
+pub struct FuseFilesystem {
+    pub features: Arc<OnceLock<KernelFeatures>>,
+    pub services: Arc<OnceLock<Arc<Services>>>,
+}
+
+/// Runs `$operation`, an expression that may await and use `?`, for a request on `$node`. Then calls
+/// `$respond` with `$reply` and the value, or sends the error. `$count_bytes` returns the bytes that
+/// the value stands for.
+macro_rules! dispatch {
+    ($context:tt, $call:expr, |$services:ident| $operation:expr, $respond:expr) => {
+        dispatch!($context, $call, |$services| $operation, $respond, |_| 0)
+    };
+    (($self:ident, $request:ident, $kind:expr, $node:expr, $reply:ident), $call:expr, |$services:ident| $operation:expr, $respond:expr, $count_bytes:expr) => {{
+        let $services = $self.get_services().clone();
+        let (entries, call) = ($services.entries.clone(), $call);
+        let (requester, fence_services) = (Sender::from_request($request), $services.clone());
+        $self.get_services().dispatcher.run_request(
+            requester.caller,
+            $kind,
+            async move {
+                let operation = async move {
+                    let value = $operation;
+                    RequestResult::Ok(value)
+                };
+                let requester = matches!($kind, Mutation).then_some(requester);
+                let fence = fence_services.create_fence(requester);
+                fence.run_change(pin!(operation)).await
+            },
+            move |result| match result {
+                Ok(value) => {
+                    let transferred_bytes = $count_bytes(&value);
+                    $respond($reply, value);
+                    call.record_reply(&entries.client, transferred_bytes);
+                }
+                Err(error) => {
+                    call.record_reply(&entries.client, 0);
+                    if error.0 == Errno::ESTALE {
+                        entries.expect_retry($node);
+                    }
+                    $reply.error(error.0)
+                }
+            },
+        );
+        let services = $self.get_services();
+        (services.busy_poller).wait_for_next_request(services.kernel.device.as_fd(), $request.pid())
+    }};
+}
+
+/// Returns the file of `$handle`, or answers `$reply` and returns from the function.
+macro_rules! find_file {
+    ($self:ident, $handle:ident, $reply:ident) => {
+        match $self.get_services().files.find_file($handle) {
+            Some(open) => open,
+            None => return $reply.error(Errno::EBADF),
+        }
+    };
+}
+
+impl FuseFilesystem {
+    fn get_services(&self) -> &Arc<Services> {
+        self.services
+            .get()
+            .expect("the services are set before the session runs")
+    }
+
+    fn is_loopback_request(&self, request: &Request) -> bool {
+        (self.get_services().kernel.loopback.find_call(request)).is_some()
+    }
+
+    /// Call it for a request whose caller holds the lock of `node`, so that no append is in progress.
+    fn record_inode_lock(&self, node: INodeNo) {
+        self.get_services().client.end_append_group(InodeId(node.0));
+    }
+
+    fn create_entry(
+        &self, request: &Request, (parent, name): (INodeNo, &OsStr), mode: Mode, owner: Owner,
+        content: NewContent, reply: ReplyEntry,
+    ) {
+        let new_inode = to_new_inode(
+            self.get_services().nodes.get_inode(parent),
+            name,
+            mode,
+            owner,
+        );
+        dispatch!(
+            (self, request, Mutation, parent, reply),
+            Call::start(request, Operation::Create),
+            |services| services
+                .entries
+                .create_entry(parent, new_inode, content)
+                .await?,
+            send_entry
+        );
+    }
+
+    fn remove_entry(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, is_directory: bool,
+        reply: ReplyEmpty,
+    ) {
+        let (requester, location) = (Requester::from_request(request), (parent, to_bytes(name)));
+        dispatch!(
+            (self, request, Mutation, parent, reply),
+            Call::start(request, Operation::Remove),
+            |services| services
+                .entries
+                .remove_entry(requester, location, is_directory)
+                .await?,
+            send_empty
+        );
+    }
+
+    /// The mode applies only to the `user` namespace.
+    fn check_xattr_access(
+        &self, request: &Request, node: INodeNo, name: &OsStr, access: Access,
+    ) -> RequestResult<()> {
+        if !name.as_bytes().starts_with(b"user.") {
+            return Ok(());
+        }
+        (self.get_services().permissions).check_access(
+            Requester::from_request(request),
+            node,
+            access,
+        )
+    }
+
+    fn change_xattr(
+        &self, request: &Request, node: INodeNo, name: &OsStr, value: Option<&[u8]>,
+        flags: XattrFlags, reply: ReplyEmpty,
+    ) {
+        if let Err(error) = self.check_xattr_access(request, node, name, Access::WRITE_OK) {
+            return reply.error(error.0);
+        }
+        let (name, value) = (to_bytes(name), value.map(Bytes::copy_from_slice));
+        dispatch!(
+            (self, request, Mutation, node, reply),
+            Call::start(request, Operation::Other),
+            |services| Xattrs::new(&services.client, &services.nodes, node)
+                .set_value(name, value, flags)
+                .await?,
+            send_empty
+        );
+    }
+
+    fn change_lock(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, lock: FileLock,
+        is_blocking: bool, reply: ReplyEmpty,
+    ) {
+        let (open, id) = (find_file!(self, handle, reply), request.request_id());
+        let holder = Sender::from_request(request);
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Lock),
+            |services| {
+                let holders = &services.lock_holders;
+                let inherited_handles = holders.list_inherited_handles(&open, holder, &lock).await;
+                set_lock(
+                    &open,
+                    lock,
+                    is_blocking.then(|| services.dispatcher.wait_for_interrupt(id)),
+                )
+                .await?;
+                holders.add_lock(&open, holder, &lock, inherited_handles);
+            },
+            send_empty
+        );
+    }
+}
+
+impl Filesystem for FuseFilesystem {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let features = request_capabilities(config)?;
+        self.features.get_or_init(|| features);
+        Ok(())
+    }
+
+    fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {
+        self.get_services().dispatcher.record_interrupt(request_id);
+        Ok(())
+    }
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let Services { kernel, nodes, .. } = &**self.get_services();
+        let (thread_id, location) = (request.pid(), (parent, to_bytes(name)));
+        if let Some(call) = kernel.loopback.find_call(request) {
+            return match call.node_call {
+                Some(NodeCall::Directory(walk)) => walk.answer_lookup(nodes, location, reply),
+                Some(NodeCall::File(node)) if parent != INodeNo::ROOT => dispatch!(
+                    (self, request, Repeatable, parent, reply),
+                    Call::start(request, Operation::Lookup),
+                    |services| {
+                        let attributes = services
+                            .attributes
+                            .get_attributes(node, InodeLock::MayBeHeld)
+                            .await?;
+                        services.entries.link_counts.hide_low_count(&attributes);
+                        let is_held = services.nodes.count_lookup(node);
+                        is_held.then_some((node, attributes)).ok_or(Errno::ENOENT)?
+                    },
+                    send_entry
+                ),
+                _ => call.answer_lookup(nodes, parent, reply),
+            };
+        }
+        dispatch!(
+            (self, request, Repeatable, parent, reply),
+            Call::start(request, Operation::Lookup),
+            |services| {
+                let entry = services.entries.look_up_entry(thread_id, location).await?;
+                services.files.record_lookup(&entry.1);
+                entry
+            },
+            send_entry
+        );
+    }
+
+    fn forget(&self, _: &Request, node: INodeNo, lookup_count: u64) {
+        self.get_services().nodes.forget_lookups(node, lookup_count);
+    }
+
+    fn getattr(
+        &self, request: &Request, node: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr,
+    ) {
+        let open = handle.and_then(|handle| self.get_services().files.find_file(handle));
+        let Services { kernel, nodes, .. } = &**self.get_services();
+        let call = kernel.loopback.find_call(request);
+        if let Some(call) = &call {
+            match &call.node_call {
+                Some(NodeCall::Directory(walk)) => return walk.answer_getattr(nodes, node, reply),
+                Some(NodeCall::File(file)) if *file == node => {}
+                _ if node == INodeNo::ROOT => {}
+                _ => return call.answer_getattr(node, reply),
+            }
+        }
+        let is_removed = nodes.directories.read().is_removed(node);
+        // A request with a handle precedes no permission check.
+        let thread_id = (call.is_none() && handle.is_none()).then(|| request.pid());
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Stat),
+            |services| {
+                // `SEEK_END` sends a handle, and `stat` does not.
+                let inode_lock = handle.map_or(InodeLock::NotHeld, |_| InodeLock::MayBeHeld);
+                let thread = thread_id.and_then(Caller::from_thread_id);
+                let mut attributes = tokio::select! {
+                    biased;
+                    result = services.attributes.get_attributes(node, inode_lock) => result?,
+                    expired = services.attributes.wait_for_umount_timeout(node, thread) => {
+                        // The kernel then passes the reply to its caller, and does not cache it.
+                        services.kernel.invalidate_attributes(node)?;
+                        return Ok(expired);
+                    }
+                };
+                if let Some(open) = open {
+                    open.file.confirm_locks().await?;
+                    open.check_size(attributes.size_bytes)?;
+                } else if thread_id.is_some() {
+                    services.files.check_fstat(thread, &mut attributes).await?;
+                }
+                if let Some(thread_id) = thread_id {
+                    services
+                        .entries
+                        .prepare_node_use(thread_id, node, &attributes)
+                        .await;
+                }
+                match handle {
+                    Some(_) => services
+                        .entries
+                        .link_counts
+                        .raise_low_count(&mut attributes),
+                    None => services.entries.link_counts.hide_low_count(&attributes),
+                }
+                match is_removed {
+                    true => convert_for_removed_node(attributes),
+                    false => attributes,
+                }
+            },
+            send_attributes
+        );
+    }
+
+    fn setattr(
+        &self, request: &Request, node: INodeNo, values: SetAttr, handle: Option<FileHandle>,
+        is_privilege_cleared: bool, reply: ReplyAttr,
+    ) {
+        self.record_inode_lock(node);
+        if self.is_loopback_request(request) {
+            return dispatch!(
+                (self, request, Repeatable, node, reply),
+                Call::start(request, Operation::Stat),
+                |services| services.attributes.get_forced_attributes(node).await?,
+                send_attributes
+            );
+        }
+        let (thread, size_bytes) = (Caller::from_request(request), values.size);
+        let cache = self.get_services().nodes.find_cache(InodeId(node.0));
+        if let Some(cache) = cache.as_ref().filter(|_| size_bytes.is_some()) {
+            *cache.size_changes.truncating_thread.lock() = thread;
+        }
+        if let Some(cache) = &cache {
+            let has_ids = values.uid.or(values.gid).is_some();
+            let has_times = values.atime.or(values.mtime).is_some();
+            let has_privileges = (self.get_services().nodes)
+                .access_permissions(node, |state| state.latest.mode & (SETUID | SETGID) != 0);
+            cache.state.lock().is_privilege_removal_announced = thread.is_none()
+                && has_privileges == Some(true)
+                && !has_ids
+                && !has_times
+                && values.mode.is_none()
+                && size_bytes.is_none();
+        }
+        let is_announced = cache.is_some_and(|cache| cache.state.lock().take_truncation());
+        let truncated_file = values
+            .size
+            .and(handle)
+            .and_then(|handle| self.get_services().files.find_file(handle));
+        let requester = Requester::from_request(request);
+        // A change of owner has the flag whatever its caller's capabilities are.
+        let is_unprivileged = is_privilege_cleared
+            && (values.size.is_some() || !requester.has_global_capability(CapabilitySet::FSETID));
+        let caller = UnprivilegedCaller::from_request(request, is_unprivileged);
+        let change = AttributeChange {
+            node,
+            values,
+            is_privilege_cleared,
+            has_handle: handle.is_some(),
+            requester,
+            caller,
+        };
+        dispatch!(
+            (self, request, Mutation, node, reply),
+            Call::start(request, Operation::Other),
+            |services| {
+                if let Some((open, size_bytes)) = truncated_file.zip(size_bytes)
+                    && let Some(attributes) = open
+                        .check_truncation(&services.client, thread, size_bytes, is_announced)
+                        .await?
+                {
+                    attributes
+                } else {
+                    services.attributes.set_attributes(change).await?
+                }
+            },
+            send_attributes
+        );
+    }
+
+    fn readlink(&self, request: &Request, node: INodeNo, reply: ReplyData) {
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Other),
+            |services| vec![
+                services
+                    .client
+                    .read_symlink(services.nodes.resolve_alias(node))
+                    .await?
+            ],
+            send_buffers
+        );
+    }
+
+    fn mknod(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode,
+        _: Mode, device_number: u32, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
+    ) {
+        let content = NewContent::Node(to_file_kind(file_type), device_number);
+        self.create_entry(request, (parent, name), mode, owner, content, reply);
+    }
+
+    fn mkdir(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
+        _: &[SecurityContext<'_>], reply: ReplyEntry,
+    ) {
+        self.create_entry(
+            request,
+            (parent, name),
+            mode,
+            owner,
+            NewContent::Directory,
+            reply,
+        );
+    }
+
+    fn symlink(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, owner: Owner,
+        _: &[SecurityContext<'_>], reply: ReplyEntry,
+    ) {
+        let content = NewContent::Symlink(to_bytes(target.as_os_str()));
+        self.create_entry(
+            request,
+            (parent, name),
+            Mode::from_bits_truncate(0o777),
+            owner,
+            content,
+            reply,
+        );
+    }
+
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(request, parent, name, false, reply);
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_entry(request, parent, name, true, reply);
+    }
+
+    fn rename(
+        &self, request: &Request, source_parent: INodeNo, source_name: &OsStr,
+        target_parent: INodeNo, target_name: &OsStr, flags: RenameFlags, _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let mode = match flags {
+            RenameFlags::RENAME_NOREPLACE => RenameMode::NoReplace,
+            RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
+            _ if flags.is_empty() => RenameMode::Replace,
+            _ => return reply.error(Errno::EINVAL),
+        };
+        let source = (source_parent, to_bytes(source_name));
+        let target = (target_parent, to_bytes(target_name));
+        let requester = Requester::from_request(request);
+        dispatch!(
+            (self, request, Mutation, source_parent, reply),
+            Call::start(request, Operation::Rename),
+            |services| services
+                .publisher
+                .rename_entry(requester, [source, target], mode)
+                .await?,
+            send_empty
+        );
+    }
+
+    fn link(
+        &self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
+    ) {
+        let location = (parent, to_bytes(name));
+        self.record_inode_lock(node);
+        dispatch!(
+            (self, request, Mutation, node, reply),
+            Call::start(request, Operation::Create),
+            |services| services.publisher.create_link(node, location).await?,
+            send_entry
+        );
+    }
+
+    fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if let Some(call) = self.get_services().kernel.loopback.find_call(request) {
+            return call.answer_open(reply);
+        }
+        let requester = Requester::from_request(request);
+        let sender = Sender::from_request(request);
+        let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Open),
+            |services| {
+                services
+                    .permissions
+                    .check_access(requester, node, get_required_access(flags))?;
+                services.entries.prepare_open(node).await;
+                let handle = services.files.open_file(InodeId(node.0), flags).await?;
+                services.record_opener(handle.0, sender);
+                handle
+            },
+            respond
+        );
+    }
+
+    fn create(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode,
+        flags: OpenFlags, is_unprivileged: bool, owner: Owner, _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        let new_inode = to_new_inode(
+            self.get_services().nodes.get_inode(parent),
+            name,
+            mode,
+            owner,
+        );
+        let open = OpenRequest::new(request, owner, flags, is_unprivileged);
+        let sender = Sender::from_request(request);
+        dispatch!(
+            (self, request, Mutation, parent, reply),
+            Call::start(request, Operation::Create),
+            |services| {
+                let (attributes, handle) =
+                    services.files.create_file(parent, new_inode, open).await?;
+                services.record_opener(handle.0, sender);
+                (attributes, handle)
+            },
+            send_created_file
+        );
+    }
+
+    fn tmpfile(
+        &self, request: &Request, parent: INodeNo, mode: Mode, _: Mode, flags: OpenFlags, _: bool,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
+    ) {
+        let new_inode = to_new_inode(
+            self.get_services().nodes.get_inode(parent),
+            OsStr::new(""),
+            mode,
+            owner,
+        );
+        let open = OpenRequest::new(request, owner, flags, false);
+        let sender = Sender::from_request(request);
+        // The kernel decrements the link count of this reply.
+        let respond = |reply, (attributes, handle)| {
+            send_created_file(
+                reply,
+                (
+                    Attributes {
+                        link_count: 1,
+                        ..attributes
+                    },
+                    handle,
+                ),
+            );
+        };
+        dispatch!(
+            (self, request, Mutation, parent, reply),
+            Call::start(request, Operation::Create),
+            |services| {
+                let (attributes, handle) =
+                    services.files.create_file(parent, new_inode, open).await?;
+                services.record_opener(handle.0, sender);
+                (attributes, handle)
+            },
+            respond
+        );
+    }
+
+    /// A mapping, and `splice` on some kernels, fill the page cache through any handle. Only the reads
+    /// and writes that bypass it have a lock owner.
+    fn read(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64,
+        length_bytes: u32, _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
+    ) {
+        if length_bytes > READ_BLOCK_BYTES {
+            self.get_services().busy_poller.end_series();
+        }
+        let thread = Caller::from_request(request);
+        let (open, range) = (
+            find_file!(self, handle, reply),
+            offset..offset + u64::from(length_bytes),
+        );
+        if owner.is_none() {
+            (self.get_services().lock_holders).add_mapper(&open, Sender::from_request(request));
+        }
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Read),
+            |services| match owner {
+                Some(_) =>
+                    open.read_directly(range, services.kernel.features, thread)
+                        .await?,
+                None => open.fill_pages(range).await?,
+            },
+            send_buffers,
+            |buffers: &Vec<Bytes>| buffers.iter().map(|buffer| buffer.len() as u64).sum()
+        );
+    }
+
+    fn write(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
+        write_flags: WriteFlags, flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite,
+    ) {
+        let (open, length_bytes) = (find_file!(self, handle, reply), data.len() as u32);
+        let respond = move |reply: ReplyWrite, ()| reply.written(length_bytes);
+        let Services {
+            client,
+            writer,
+            dispatcher,
+            ..
+        } = &**self.get_services();
+        let call = Call::start(request, Operation::Write);
+        open.unflushed_writes.add_write(&call, length_bytes.into());
+        let _context = dispatcher.runtime.enter();
+        let range = offset..offset + u64::from(length_bytes);
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            self.get_services()
+                .files
+                .storing_handles
+                .write()
+                .insert(handle.0);
+            open.cache.state.lock().may_be_mapped = true;
+            (open.cache.racing_requests).record_write_back(request.request_id(), range.clone());
+            let (write_back, data) = (
+                open.file.begin_change(ChangeKind::WriteBack, range.clone()),
+                writer.stalled_writes.hold_data(data),
+            );
+            return dispatch!(
+                (self, request, Commit, node, reply),
+                call,
+                |services| {
+                    let _locks = services.create_fence(None).require_locks(&open).await;
+                    (services.writer)
+                        .write_back_pages(&open, write_back, range, data)
+                        .await?
+                },
+                respond,
+                |_| length_bytes.into()
+            );
+        }
+        // Other writes that bypass the cache can be asynchronous, and outlast the lock.
+        if owner.is_some() && has_flag(flags, OFlags::APPEND) && !has_flag(flags, OFlags::DIRECT) {
+            self.record_inode_lock(node);
+        }
+        let is_unprivileged = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        let requester = Sender::from_request(request);
+        let locks = (self.get_services().lock_holders).try_require_locks(&open, requester);
+        let write = WriteRequest {
+            thread: requester.caller,
+            is_fenced: locks.is_none(),
+            is_direct: has_flag(flags, OFlags::DIRECT),
+            id: request.request_id(),
+            range,
+            is_append: has_flag(flags, OFlags::APPEND),
+            // The bits of `O_SYNC` include that of `O_DSYNC`.
+            is_synchronous: has_flag(flags, OFlags::SYNC),
+            is_cached: owner.is_none(),
+            caller: UnprivilegedCaller::from_request(request, is_unprivileged),
+        };
+        let Some(write) = writer.begin_write(&open, write, data) else {
+            reply.written(length_bytes);
+            return call.record_reply(client, length_bytes.into());
+        };
+        dispatch!(
+            (self, request, Write, node, reply),
+            call,
+            |services| {
+                let fence = services.create_fence(Some(requester));
+                services.writer.finish_write(&open, write, fence).await?
+            },
+            ReplyWrite::written,
+            |written_bytes: &u32| u64::from(*written_bytes)
+        );
+    }
+
+    /// Programs take `EINTR` from `close` for success.
+    fn flush(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        if self.is_loopback_request(request) {
+            return reply.ok();
+        }
+        let open = find_file!(self, handle, reply);
+        let call = Call::start(request, Operation::Close);
+        dispatch!(
+            (self, request, Commit, node, reply),
+            call,
+            |services| {
+                // Stores under a lost lock must not stay in the kernel until their holder has none.
+                if services.lock_holders.has_unconfirmed_lock(handle.0) {
+                    let publisher = &services.publisher;
+                    let _ = Box::pin(publisher.collect_stores(publisher.list_mapped_files())).await;
+                }
+                call.record_flush(&services, &open, open.flush_descriptor(owner))
+                    .await?
+            },
+            send_empty
+        );
+    }
+
+    /// Replies at once, because an unanswered release occupies one of the kernel's background slots.
+    fn release(
+        &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>,
+        _: bool, reply: ReplyEmpty,
+    ) {
+        let services = self.get_services();
+        let open = (services.files.remove_file(handle))
+            .inspect(|open| services.lock_holders.remove_handle(open));
+        reply.ok();
+        if let Some(open) = open {
+            let _context = services.dispatcher.runtime.enter();
+            poll_or_spawn(async move { open.close_file().await });
+        }
+    }
+
+    fn fsync(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty,
+    ) {
+        let open = find_file!(self, handle, reply);
+        open.cache.state.lock().unapplied_reply = None;
+        self.record_inode_lock(node);
+        let call = Call::start(request, Operation::Fsync);
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            call,
+            |services| call
+                .record_flush(&services, &open, open.file.sync_data())
+                .await?,
+            send_empty
+        );
+    }
+
+    fn syncfs(&self, request: &Request, node: INodeNo, reply: ReplyEmpty) {
+        if self.is_loopback_request(request) {
+            return reply.ok();
+        }
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Fsync),
+            |services| services.client.flush_all().await?,
+            send_empty
+        );
+    }
+
+    fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        if node == WRITE_BACK_NODE {
+            return reply.opened(FileHandle(0), FopenFlags::empty());
+        }
+        let respond = |reply: ReplyOpen, handle| reply.opened(handle, FopenFlags::empty());
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::List),
+            |services| services
+                .directories
+                .open_directory(node, services.nodes.get_inode(node))
+                .await?,
+            respond
+        );
+    }
+
+    fn readdir(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, after_cookie: u64,
+        reply: ReplyDirectory,
+    ) {
+        let max_count = reply.remaining_capacity() / MIN_DIRECTORY_ENTRY_BYTES;
+        let inode = self.get_services().nodes.get_inode(node);
+        let respond = move |reply, listing| send_listing(reply, inode, after_cookie, listing);
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::List),
+            |services| services
+                .directories
+                .list_entries(handle, after_cookie, max_count)
+                .await?,
+            respond
+        );
+    }
+
+    fn releasedir(
+        &self, _: &Request, node: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty,
+    ) {
+        if node != WRITE_BACK_NODE {
+            (self.get_services().directories).release_directory(node, handle);
+        }
+        reply.ok();
+    }
+
+    /// Every change to a directory is durable before its reply.
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn statfs(&self, request: &Request, node: INodeNo, reply: ReplyStatfs) {
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Other),
+            |services| services
+                .client
+                .get_tree_statistics(services.nodes.resolve_alias(node))
+                .await,
+            send_statistics
+        );
+    }
+
+    fn setxattr(
+        &self, request: &Request, node: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags,
+        _: u32, _: bool, reply: ReplyEmpty,
+    ) {
+        self.change_xattr(request, node, name, Some(value), flags, reply);
+    }
+
+    fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.change_xattr(request, node, name, None, XattrFlags::XATTR_REPLACE, reply);
+    }
+
+    fn getxattr(
+        &self, request: &Request, node: INodeNo, name: &OsStr, capacity_bytes: u32,
+        reply: ReplyXattr,
+    ) {
+        if name == CLUSTER_XATTR {
+            let map = self.get_services().client.cluster().get_map();
+            return send_xattr(
+                reply,
+                map.parameters.cluster.to_string().into(),
+                capacity_bytes,
+            );
+        }
+        if name == MARKER_NAME {
+            self.get_services().kernel.barrier.record_marker();
+        } else if name == "security.capability"
+            && let Some(cache) = self.get_services().nodes.find_cache(InodeId(node.0))
+        {
+            cache.state.lock().record_capability_query();
+        }
+        if !is_xattr_supported(name.as_bytes()) {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        if let Err(error) = self.check_xattr_access(request, node, name, Access::READ_OK) {
+            return reply.error(error.0);
+        }
+        let name = to_bytes(name);
+        let respond = move |reply, value| send_xattr(reply, value, capacity_bytes);
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Other),
+            |services| Xattrs::new(&services.client, &services.nodes, node)
+                .get_value(name)
+                .await?,
+            respond
+        );
+    }
+
+    fn listxattr(&self, request: &Request, node: INodeNo, capacity_bytes: u32, reply: ReplyXattr) {
+        let requester = Requester::from_request(request);
+        let respond = move |reply, names| send_xattr(reply, names, capacity_bytes);
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Other),
+            |services| Xattrs::new(&services.client, &services.nodes, node)
+                .list_names(requester)
+                .await?,
+            respond
+        );
+    }
+
+    fn getlk(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, owner: LockOwner,
+        first_offset: u64, last_offset: u64, lock_type: LockType, reply: ReplyLock,
+    ) {
+        if self.is_loopback_request(request) {
+            return send_handle(reply, handle);
+        }
+        let open = find_file!(self, handle, reply);
+        let lock = create_range_lock(owner, first_offset, last_offset, lock_type, 0);
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Lock),
+            |services| open.file.find_lock_conflict(lock).await?,
+            send_conflict
+        );
+    }
+
+    fn setlk(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, owner: LockOwner,
+        first_offset: u64, last_offset: u64, lock_type: LockType, pid: u32, is_blocking: bool,
+        reply: ReplyEmpty,
+    ) {
+        let lock = create_range_lock(owner, first_offset, last_offset, lock_type, pid);
+        self.change_lock(request, node, handle, lock, is_blocking, reply);
+    }
+
+    fn flock(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, _: LockOwner,
+        lock_type: LockType, pid: u32, is_blocking: bool, reply: ReplyEmpty,
+    ) {
+        let lock = create_flock(handle, lock_type, pid);
+        self.change_lock(request, node, handle, lock, is_blocking, reply);
+    }
+
+    fn fallocate(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64,
+        length_bytes: u64, flags: FallocateFlags, reply: ReplyEmpty,
+    ) {
+        let (open, range) = (
+            find_file!(self, handle, reply),
+            offset..offset + length_bytes,
+        );
+        self.record_inode_lock(node);
+        // This request has no flag for the caller's capability.
+        let is_unprivileged = open.cache.state.lock().is_privilege_removal_announced
+            || !Requester::from_request(request).has_global_capability(CapabilitySet::FSETID);
+        let caller = UnprivilegedCaller::from_request(request, is_unprivileged);
+        dispatch!(
+            (self, request, Mutation, node, reply),
+            Call::start(request, Operation::Other),
+            |services| services
+                .writer
+                .allocate_range(&open, range, flags, caller)
+                .await?,
+            send_empty
+        );
+    }
+
+    fn lseek(
+        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64, whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let open = find_file!(self, handle, reply);
+        self.record_inode_lock(node);
+        let target = match whence {
+            Whence::Data => SeekTarget::Data,
+            Whence::Hole => SeekTarget::Hole,
+        };
+        dispatch!(
+            (self, request, Repeatable, node, reply),
+            Call::start(request, Operation::Other),
+            |services| open.seek_file(offset, target).await?,
+            ReplyLseek::offset
+        );
+    }
+}

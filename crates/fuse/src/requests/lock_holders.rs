@@ -1,0 +1,433 @@
+//! Keeps a process from acting on a lock that its mount's session may have lost.
+//!
+//! A lock can protect other files than its own, as SQLite's protects the journal. So while the session
+//! of an exclusive lock is in doubt, each change by its holder waits. Once the session has ended, each
+//! fails until the holder closes the locked file. The commits of its buffered writes and stores wait and
+//! fail in the same way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use fuser::Request;
+use parking_lot::Mutex;
+use shinglefs_client::{Client, ExclusiveLock, LockRequirement};
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::{FileLock, LockMode};
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::cache::unconfirmed_pages::drop_unconfirmed_pages;
+use crate::context::callers::Caller;
+use crate::context::processes::{
+    CACHE_TTL, InheritedFiles, ProcessIds, Processes, list_fork_parents,
+};
+use crate::convert::RequestResult;
+use crate::expiring_map::ExpiringMap;
+use crate::requests::files::FileHandles;
+use crate::requests::open_file::OpenFile;
+
+/// A mount doubts a session well over this long before its shard can grant its locks again.
+const CONFIRMATION_TTL: Duration = Duration::from_millis(2);
+/// The kernel reports the last close of a file only after `close` has returned.
+const RELEASE_GRACE_PERIOD: Duration = Duration::from_millis(50);
+const MAX_MAPPER_COUNT: usize = 64;
+
+/// The sender of a request.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub caller: Option<Caller>,
+    uid: Option<u32>,
+}
+
+impl Sender {
+    pub fn from_request(request: &Request) -> Self {
+        Self {
+            caller: Caller::from_request(request),
+            uid: request.uid(),
+        }
+    }
+}
+
+/// A process, as far as the mount can identify it.
+#[derive(Clone, PartialEq, Eq)]
+enum Process {
+    Known(ProcessIds),
+    /// It stands for all unknown processes of this user.
+    Unknown(Option<u32>),
+}
+
+/// Mappable handles, each with its inode.
+type HandleSet = BTreeSet<(InodeId, u64)>;
+
+/// Those who hold an exclusive lock.
+struct Holder {
+    lock: Arc<ExclusiveLock>,
+    inode: InodeId,
+    handle: u64,
+    /// The processes that have opened the handle or taken the lock. Their descendants count as holders
+    /// too, as do those of a process that has inherited a descriptor of the file.
+    process_ids: BTreeSet<i32>,
+    /// The users of such processes that are unknown.
+    uids: BTreeSet<Option<u32>>,
+    /// The processes whose mappings one that has taken the lock may have inherited.
+    fork_parent_ids: BTreeSet<i32>,
+    /// The handles that any of `process_ids` may have inherited.
+    inherited_handles: HandleSet,
+}
+
+#[derive(Default)]
+struct State {
+    holders: Vec<Holder>,
+    /// By the handle through which any lock has been taken.
+    cache_tasks: BTreeMap<u64, AbortOnDropHandle<()>>,
+    /// By inode and mappable handle: its opener, and then the processes that have filled pages.
+    mappers: BTreeMap<(InodeId, u64), Vec<Process>>,
+    /// When no session of `holders` was last found to be in doubt.
+    confirmation_time: Option<Instant>,
+}
+
+pub struct LockHolders {
+    client: Client,
+    processes: Processes,
+    /// By process id.
+    inherited_handles: ExpiringMap<i32, HandleSet>,
+    state: Mutex<State>,
+}
+
+fn is_valid(lock: &ExclusiveLock) -> bool {
+    lock.poll_validity() == Poll::Ready(Ok(()))
+}
+
+impl Holder {
+    fn may_share_mappings(&self, process: &Process) -> bool {
+        matches!(process, Process::Known(ids) if ids.first().is_some_and(|id| self.fork_parent_ids.contains(id)))
+    }
+
+    fn may_map_file(&self, inode: InodeId, state: &State) -> bool {
+        let mut handles = self.inherited_handles.range((inode, 0)..=(inode, u64::MAX));
+        !self.lock.is_released() && handles.any(|key| state.mappers.contains_key(key))
+    }
+
+    fn is_related_to(&self, process: &Process) -> bool {
+        match process {
+            Process::Known(ids) => ids.iter().any(|id| self.process_ids.contains(id)),
+            Process::Unknown(uid) => self.uids.contains(uid),
+        }
+    }
+}
+
+impl LockHolders {
+    pub fn new(client: Client, device: (u32, u32)) -> Self {
+        Self {
+            client,
+            processes: Processes::new(device),
+            inherited_handles: ExpiringMap::new(CACHE_TTL),
+            state: Mutex::default(),
+        }
+    }
+
+    /// Call it before `sender` sets `request` through `open`, and pass the result to [`Self::add_lock`].
+    /// A store to a cached page needs no request, so only a scan finds an inherited mapping.
+    pub async fn list_inherited_handles(
+        &self, open: &OpenFile, sender: Sender, request: &FileLock,
+    ) -> HandleSet {
+        let mut handles = HandleSet::new();
+        if request.mode == LockMode::Exclusive {
+            let ids = self.list_process_ids(sender);
+            for id in [ids.first(), open.opener_process_id.get()]
+                .into_iter()
+                .flatten()
+            {
+                handles.extend(self.scan_inherited_handles(*id).await);
+            }
+        }
+        handles
+    }
+
+    /// Lists other processes' handles of the files that `process_id` has open or mapped.
+    async fn scan_inherited_handles(&self, process_id: i32) -> HandleSet {
+        if let Some(handles) = self.inherited_handles.get(&process_id) {
+            return handles;
+        }
+        let is_own = |mappers: &[Process]| matches!(mappers.first(), Some(Process::Known(ids)) if ids.contains(&process_id));
+        let mut handles = HandleSet::from_iter(
+            (self.state.lock().mappers.iter())
+                .filter_map(|(key, mappers)| (!is_own(mappers)).then_some(*key)),
+        );
+        if !handles.is_empty() {
+            let files = self.processes.list_mappable_files(process_id).await;
+            handles.retain(|(inode, _)| files.may_contain(*inode));
+            self.inherited_handles.insert(process_id, handles.clone());
+        }
+        handles
+    }
+
+    fn list_process_ids(&self, sender: Sender) -> ProcessIds {
+        (sender.caller).map_or_else(ProcessIds::default, |thread| {
+            self.processes.list_process_ids(thread)
+        })
+    }
+
+    /// Records that `sender` has set `request` through `open`.
+    pub fn add_lock(
+        &self, open: &Arc<OpenFile>, sender: Sender, request: &FileLock,
+        inherited_handles: HandleSet,
+    ) {
+        if request.mode == LockMode::Unlocked {
+            return;
+        }
+        let (inode, handle) = (open.cache.inode, open.file.id());
+        (self.state.lock().cache_tasks.entry(handle)).or_insert_with(|| {
+            AbortOnDropHandle::new(tokio::spawn(drop_unconfirmed_pages(Arc::downgrade(open))))
+        });
+        let lock = open.file.find_exclusive_lock(request);
+        let Some(lock) = lock.filter(|_| request.mode == LockMode::Exclusive) else {
+            return;
+        };
+        let ids = self.list_process_ids(sender);
+        let process_ids = [ids.first(), open.opener_process_id.get()];
+        let fork_parent_ids = list_fork_parents(&ids);
+        let holders = &mut self.state.lock().holders;
+        holders.retain(|holder| !holder.lock.is_released());
+        let index = (holders.iter()).position(|holder| Arc::ptr_eq(&holder.lock, &lock));
+        let index = index.unwrap_or_else(|| {
+            holders.push(Holder {
+                lock,
+                inode,
+                handle,
+                process_ids: BTreeSet::new(),
+                uids: BTreeSet::new(),
+                fork_parent_ids: BTreeSet::new(),
+                inherited_handles: HandleSet::new(),
+            });
+            holders.len() - 1
+        });
+        (holders[index].process_ids).extend(process_ids.into_iter().flatten());
+        holders[index].fork_parent_ids.extend(fork_parent_ids);
+        holders[index].inherited_handles.extend(inherited_handles);
+        if sender.caller.is_none() {
+            holders[index].uids.insert(sender.uid);
+        }
+    }
+
+    pub fn record_opener(&self, open: &OpenFile, sender: Sender) {
+        if let Process::Known(ids) = self.identify_process(sender)
+            && let Some(id) = ids.first()
+        {
+            open.opener_process_id.get_or_init(|| *id);
+        }
+        self.add_mapper(open, sender);
+    }
+
+    /// Records that `sender` has opened `open` or filled pages through it. A write-back names no sender.
+    pub fn add_mapper(&self, open: &OpenFile, sender: Sender) {
+        if !open.mode.is_mappable {
+            return;
+        }
+        let (process, key) = (
+            self.identify_process(sender),
+            (open.cache.inode, open.file.id()),
+        );
+        let mut state = self.state.lock();
+        let mappers = state.mappers.entry(key).or_default();
+        if !mappers.contains(&process) {
+            if mappers.len() == MAX_MAPPER_COUNT {
+                mappers.remove(1);
+            }
+            mappers.push(process);
+        }
+    }
+
+    pub fn remove_handle(&self, open: &OpenFile) {
+        let (mut state, handle) = (self.state.lock(), open.file.id());
+        state.mappers.remove(&(open.cache.inode, handle));
+        if state.cache_tasks.remove(&handle).is_some() {
+            state.holders.retain(|holder| holder.handle != handle);
+        }
+    }
+
+    /// Whether an exclusive lock of `handle` may have been lost.
+    pub fn has_unconfirmed_lock(&self, handle: u64) -> bool {
+        let holders = &self.state.lock().holders;
+        (holders.iter()).any(|holder| holder.handle == handle && !is_valid(&holder.lock))
+    }
+
+    /// Does what [`Fence::require_locks`] does. Returns `None` if that or the write would have to wait.
+    pub fn try_require_locks(
+        &self, open: &OpenFile, sender: Sender,
+    ) -> Option<Vec<LockRequirement>> {
+        if !self.has_holders() {
+            return Some(Vec::new());
+        }
+        let locks = self.try_list_locks(&self.identify_process(sender))?;
+        let require_lock = |lock| open.file.require_lock(lock);
+        (locks.iter().all(|lock| is_valid(lock)))
+            .then(|| locks.into_iter().map(require_lock).collect())
+    }
+
+    async fn require_locks(
+        &self, open: &OpenFile, sender: Option<Sender>, files: &FileHandles,
+    ) -> Vec<LockRequirement> {
+        let (mut requirements, inode) = (Vec::new(), open.cache.inode);
+        let processes = match sender {
+            _ if !self.has_holders() => Vec::new(),
+            Some(sender) => vec![self.identify_process(sender)],
+            None => (self
+                .state
+                .lock()
+                .mappers
+                .range((inode, 0)..=(inode, u64::MAX)))
+            .flat_map(|(_, mappers)| mappers.clone())
+            .collect(),
+        };
+        for process in processes {
+            let mut locks = Box::pin(self.list_locks(&process, files)).await;
+            if sender.is_none() {
+                let holders = &self.state.lock().holders;
+                let children = holders
+                    .iter()
+                    .filter(|holder| holder.may_share_mappings(&process));
+                locks.extend(children.map(|holder| holder.lock.clone()));
+            }
+            requirements.extend(locks.into_iter().map(|lock| open.file.require_lock(lock)));
+        }
+        if sender.is_none() {
+            let state = self.state.lock();
+            let mappers =
+                (state.holders.iter()).filter(|holder| holder.may_map_file(inode, &state));
+            requirements.extend(mappers.map(|holder| open.file.require_lock(holder.lock.clone())));
+        }
+        requirements
+    }
+
+    /// Waits until the exclusive locks of `sender` are certain, and returns them.
+    async fn confirm_locks(
+        &self, sender: Sender, files: &FileHandles,
+    ) -> RequestResult<Vec<Arc<ExclusiveLock>>> {
+        let (process, mut has_waited) = (self.identify_process(sender), false);
+        loop {
+            let locks = self.list_locks(&process, files).await;
+            match (locks.iter().find(|lock| !is_valid(lock))).map(|lock| lock.poll_validity()) {
+                None => return Ok(locks),
+                Some(Poll::Ready(Err(error))) if has_waited => return Err(error.into()),
+                Some(_) => sleep(RELEASE_GRACE_PERIOD).await,
+            }
+            has_waited = true;
+        }
+    }
+
+    fn has_holders(&self) -> bool {
+        (self.state.lock().holders.iter()).any(|holder| !holder.lock.is_released())
+    }
+
+    fn are_all_locks_valid(&self) -> bool {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let environment = self.client.cluster().environment();
+        let is_recent = |time| environment.is_lease_valid(time, CONFIRMATION_TTL);
+        if state.holders.is_empty() || state.confirmation_time.is_some_and(is_recent) {
+            return true;
+        }
+        let are_valid = state.holders.iter().all(|holder| is_valid(&holder.lock));
+        state.confirmation_time = are_valid.then_some(now);
+        are_valid
+    }
+
+    fn identify_process(&self, sender: Sender) -> Process {
+        match sender.caller {
+            Some(thread) => Process::Known(self.processes.list_process_ids(thread)),
+            None => Process::Unknown(sender.uid),
+        }
+    }
+
+    /// Returns the processes whose descriptors can give `process` a further lock.
+    fn list_scan_targets<'a>(&self, process: &'a Process) -> &'a [i32] {
+        let is_decided =
+            |holder: &Holder| holder.lock.is_released() || holder.is_related_to(process);
+        match process {
+            Process::Known(ids) if !self.state.lock().holders.iter().all(is_decided) => ids,
+            _ => &[],
+        }
+    }
+
+    /// Returns `None` if that needs a scan of descriptors.
+    fn try_list_locks(&self, process: &Process) -> Option<Vec<Arc<ExclusiveLock>>> {
+        let ids = self.list_scan_targets(process);
+        let inherited_files: Vec<_> = (0..ids.len())
+            .map(|index| self.processes.find_inherited_files(&ids[index..]))
+            .collect::<Option<_>>()?;
+        Some(self.select_locks(process, &inherited_files))
+    }
+
+    async fn list_locks(&self, process: &Process, files: &FileHandles) -> Vec<Arc<ExclusiveLock>> {
+        let (ids, mut inherited_files) = (self.list_scan_targets(process), Vec::new());
+        for index in 0..ids.len() {
+            inherited_files.push(
+                self.processes
+                    .list_inherited_files(&ids[index..], files)
+                    .await,
+            );
+        }
+        self.select_locks(process, &inherited_files)
+    }
+
+    fn select_locks(
+        &self, process: &Process, inherited_files: &[InheritedFiles],
+    ) -> Vec<Arc<ExclusiveLock>> {
+        let is_holder = |holder: &&Holder| {
+            holder.is_related_to(process)
+                || (inherited_files.iter()).any(|inodes| inodes.contains(&holder.inode.0))
+        };
+        (self.state.lock().holders.iter().filter(is_holder))
+            .map(|holder| holder.lock.clone())
+            .collect()
+    }
+}
+
+/// Guards the change of one request. Only one with a `sender` waits or fails.
+pub struct Fence<'a> {
+    pub holders: &'a LockHolders,
+    pub files: &'a FileHandles,
+    pub sender: Option<Sender>,
+}
+
+impl Fence<'_> {
+    /// Until the result is dropped, the writes to `open` depend on the locks of the sender, or else on
+    /// those of the file's mappers. Call it inside the change, so that a refused one has no effect.
+    pub async fn require_locks(&self, open: &OpenFile) -> Vec<LockRequirement> {
+        self.holders
+            .require_locks(open, self.sender, self.files)
+            .await
+    }
+
+    /// Polls `change` only while the exclusive locks of `sender` are certain. So it is not sent again
+    /// under a later session.
+    pub async fn run_change<T>(
+        &self, mut change: Pin<&mut impl Future<Output = RequestResult<T>>>,
+    ) -> RequestResult<T> {
+        let Some(sender) = self.sender else {
+            return change.await;
+        };
+        // They are listed once any lock of the mount is in doubt.
+        let mut locks: Option<Vec<Arc<ExclusiveLock>>> = None;
+        loop {
+            let step = poll_fn(|context| {
+                let is_certain = match &locks {
+                    Some(locks) => locks.iter().all(|lock| is_valid(lock)),
+                    None => self.holders.are_all_locks_valid(),
+                };
+                match is_certain {
+                    true => change.as_mut().poll(context).map(Some),
+                    false => Poll::Ready(None),
+                }
+            });
+            if let Some(result) = step.await {
+                return result;
+            }
+            locks = Some(Box::pin(self.holders.confirm_locks(sender, self.files)).await?);
+        }
+    }
+}

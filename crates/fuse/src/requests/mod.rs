@@ -1,0 +1,22 @@
+//! Answers the requests of the kernel, with one module for each family.
+
+pub(crate) mod accounting;
+pub(crate) mod attributes;
+pub(crate) mod busy_poll;
+pub(crate) mod credentials;
+pub(crate) mod directories;
+pub(crate) mod dispatch;
+pub(crate) mod entries;
+pub(crate) mod expected;
+pub(crate) mod files;
+pub(crate) mod filesystem;
+pub(crate) mod lock_holders;
+pub(crate) mod locks;
+pub(crate) mod open_file;
+pub(crate) mod pending;
+pub(crate) mod permissions;
+pub(crate) mod privileges;
+pub(crate) mod renames;
+pub(crate) mod replies;
+pub(crate) mod write;
+pub(crate) mod xattrs;

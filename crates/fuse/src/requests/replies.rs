@@ -1,0 +1,115 @@
+//! Sends the results of successful requests to the kernel.
+
+use std::ffi::OsStr;
+use std::io::IoSlice;
+use std::os::unix::ffi::OsStrExt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, ReplyAttr, ReplyCreate,
+    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyStatfs, ReplyXattr,
+};
+use shinglefs_client::SpaceStatistics;
+use shinglefs_protocol::file::{Attributes, DirectoryEntry, MAX_NAME_BYTES};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, InodeId};
+
+use crate::convert::{to_file_attr, to_file_type};
+use crate::requests::entries::NodeEntry;
+
+/// The size of the shortest entry in a `READDIR` reply.
+pub const MIN_DIRECTORY_ENTRY_BYTES: usize = 32;
+/// The kernel would count a TTL from when the caller next runs, which no lease can cover. The mount also
+/// relies on a `GETATTR` before each step of a path.
+const TTL: Duration = Duration::ZERO;
+/// Inode ids are never reused.
+pub const GENERATION: Generation = Generation(0);
+/// Inodes are limited by the shards' memory, not by a count.
+const REPORTED_FREE_INODE_COUNT: u64 = 1 << 32;
+
+pub fn send_empty(reply: ReplyEmpty, (): ()) {
+    reply.ok();
+}
+
+/// fuser sends the node id as the inode number too. `stat` gets the true number from a `GETATTR`.
+pub fn send_entry(reply: ReplyEntry, (ino, attributes): NodeEntry) {
+    let file_attr = FileAttr {
+        ino,
+        ..to_file_attr(&attributes)
+    };
+    reply.entry(&TTL, &file_attr, GENERATION);
+}
+
+pub fn send_buffers(reply: ReplyData, buffers: Vec<Bytes>) {
+    reply.data_vectored(&Vec::from_iter(
+        buffers.iter().map(|buffer| IoSlice::new(buffer)),
+    ));
+}
+
+/// A `capacity_bytes` of 0 asks for the size of `value`.
+pub fn send_xattr(reply: ReplyXattr, value: Bytes, capacity_bytes: u32) {
+    if capacity_bytes == 0 {
+        reply.size(value.len() as u32);
+    } else if value.len() > capacity_bytes as usize {
+        reply.error(Errno::ERANGE);
+    } else {
+        reply.data(&value);
+    }
+}
+
+/// `.` and `..` have the cookies 1 and 2, which no stored entry has.
+pub fn send_listing(
+    mut reply: ReplyDirectory, directory: InodeId, after_cookie: u64,
+    (parent, entries): (InodeId, Vec<DirectoryEntry>),
+) {
+    let dot_entries = [
+        (INodeNo(directory.to_number()), 1, "."),
+        (INodeNo(parent.to_number()), 2, ".."),
+    ]
+    .map(|(inode, cookie, name)| (inode, cookie, FileType::Directory, OsStr::new(name)));
+    let stored_entries = entries.iter().map(|entry| {
+        let (inode, kind) = (
+            INodeNo(entry.target.inode.to_number()),
+            to_file_type(entry.target.kind),
+        );
+        (inode, entry.cookie, kind, OsStr::from_bytes(&entry.name))
+    });
+    for (inode, cookie, kind, name) in dot_entries.into_iter().chain(stored_entries) {
+        if cookie > after_cookie && reply.add(inode, cookie, kind, name) {
+            break;
+        }
+    }
+    reply.ok();
+}
+
+pub fn send_attributes(reply: ReplyAttr, attributes: Attributes) {
+    let file_attr = FileAttr {
+        ino: INodeNo(attributes.inode.to_number()),
+        ..to_file_attr(&attributes)
+    };
+    reply.attr(&TTL, &file_attr);
+}
+
+pub fn send_statistics(reply: ReplyStatfs, statistics: SpaceStatistics) {
+    let block_bytes = BLOCK_SIZE_BYTES as u32;
+    let to_block_count = |size_bytes| size_bytes / u64::from(block_bytes);
+    let free_inode_count = statistics
+        .free_inode_count
+        .unwrap_or(REPORTED_FREE_INODE_COUNT);
+    reply.statfs(
+        to_block_count(statistics.capacity_bytes),
+        to_block_count(statistics.free_bytes),
+        to_block_count(statistics.available_bytes),
+        statistics.inode_count + free_inode_count,
+        free_inode_count,
+        block_bytes,
+        MAX_NAME_BYTES as u32,
+        block_bytes,
+    );
+}
+
+pub fn send_created_file(
+    reply: ReplyCreate, (attributes, (handle, flags)): (Attributes, (FileHandle, FopenFlags)),
+) {
+    reply.created(&TTL, &to_file_attr(&attributes), GENERATION, handle, flags);
+}

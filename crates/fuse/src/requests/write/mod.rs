@@ -1,0 +1,486 @@
+//! `WRITE` and `FALLOCATE`.
+//!
+//! A write appends if its descriptor has `O_APPEND`, unless the flags of its call say otherwise.
+
+pub(crate) mod ambiguous;
+pub(crate) mod append_order;
+pub(crate) mod stalled;
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
+use std::time::Duration;
+
+use fuser::{FallocateFlags, RequestId};
+use shinglefs_client::{ChangeKind, Client, ErrorReport, RangeChange, WritePosition};
+use shinglefs_protocol::Error;
+use tokio::task::spawn_blocking;
+
+use crate::cache::cached_writes::CachedWrite;
+use crate::context::callers::{Caller, SLEEP_TIMEOUT, SystemCall};
+use crate::context::submitted_writes::{SubmittedRequest, hash_data};
+use crate::context::write_calls::WriteCall;
+use crate::convert::RequestResult;
+use crate::requests::lock_holders::Fence;
+use crate::requests::open_file::OpenFile;
+use crate::requests::privileges::UnprivilegedCaller;
+use crate::requests::write::ambiguous::AmbiguousWrite;
+use crate::requests::write::append_order::{PendingWrite, QueuedAppend};
+use crate::requests::write::stalled::{StalledData, StalledWrites};
+
+/// A thread that uses this much CPU time after its request has written asynchronously, and need not sleep.
+const MAX_RUNNING_TICKS: u64 = 2;
+const CPU_TIME_POLL_INTERVAL: Duration = Duration::from_millis(4);
+
+pub struct WriteRequest {
+    pub id: RequestId,
+    /// An append starts at the kernel's size, which need not be its offset in the file.
+    pub range: Range<u64>,
+    pub is_append: bool,
+    pub is_synchronous: bool,
+    /// Whether the descriptor has `O_DIRECT`, with which the kernel may send a call's requests at once.
+    pub is_direct: bool,
+    /// Whether the write must wait for the confirmation of its process's locks.
+    pub is_fenced: bool,
+    pub thread: Option<Caller>,
+    /// Whether the kernel has copied the data into its pages, of which it may have locked one.
+    pub is_cached: bool,
+    pub caller: Option<UnprivilegedCaller>,
+}
+
+/// A write that must wait for something before its reply.
+pub struct UnfinishedWrite {
+    request: WriteRequest,
+    change: RangeChange,
+    is_awaited: bool,
+    call: Poll<Option<SystemCall>>,
+    /// Set if the call may be an `io_submit`.
+    data_hash: Option<u64>,
+    ambiguous_write: Option<AmbiguousWrite>,
+    queued_append: Option<QueuedAppend>,
+    pending_write: PendingWrite,
+    /// `None` if the data is in the write buffer.
+    data: RequestResult<Option<StalledData>>,
+}
+
+pub struct FileWriter {
+    pub client: Client,
+    pub stalled_writes: StalledWrites,
+}
+
+impl WriteRequest {
+    /// Whether the thread certainly stays in its call until the reply.
+    fn is_awaited(&self, open: &OpenFile) -> bool {
+        self.is_cached
+            || self.is_append
+            || open.cache.state.lock().is_extended_by(&self.range)
+            || (self.thread)
+                .is_some_and(|thread| open.whole_appends.expects_request(thread, self.range.start))
+    }
+
+    /// The call of any other thread is pending, because its read can block.
+    fn poll_call(&self, open: &OpenFile, is_awaited: bool) -> Poll<Option<SystemCall>> {
+        let offset = self.range.start;
+        match self.thread {
+            Some(thread) if is_awaited => thread.poll_system_call(),
+            Some(_) if open.cache.state.lock().may_be_append(offset) => Poll::Pending,
+            Some(_) if open.append_order.has_predecessor(offset) => Poll::Pending,
+            _ => Poll::Ready(None),
+        }
+    }
+
+    async fn read_call(&self, is_awaited: bool) -> Option<SystemCall> {
+        let thread = self.thread?;
+        if is_awaited {
+            return thread.read_system_call(SLEEP_TIMEOUT).await;
+        }
+        let mut first_ticks = None;
+        for _ in 0..SLEEP_TIMEOUT.div_duration_f64(CPU_TIME_POLL_INTERVAL) as u64 {
+            if let Poll::Ready(call) = thread.wait_for_sleep(CPU_TIME_POLL_INTERVAL).await {
+                return call;
+            }
+            let ticks = thread.read_cpu_ticks().await?;
+            if ticks >= *first_ticks.get_or_insert(ticks) + MAX_RUNNING_TICKS {
+                break;
+            }
+        }
+        None
+    }
+
+    /// Returns the write of `call` that has sent this request.
+    async fn find_write(
+        &self, open: &OpenFile, call: Option<SystemCall>, data_hash: Option<u64>, is_awaited: bool,
+    ) -> Option<WriteCall> {
+        let call = call?;
+        if call.number != libc::SYS_io_submit {
+            return WriteCall::new(call);
+        }
+        let request = SubmittedRequest {
+            call,
+            range: self.range.clone(),
+            data_hash: data_hash?,
+            is_append: self.is_append,
+            is_awaited,
+        };
+        let cache = open.cache.clone();
+        spawn_blocking(move || request.find_write(&cache))
+            .await
+            .ok()?
+    }
+
+    /// Whether the kernel sends each request of `call` after the reply to the previous one.
+    fn is_serial(&self, call: Option<WriteCall>) -> bool {
+        self.is_cached || call.is_some_and(|call| !call.is_asynchronous) && !self.is_direct
+    }
+
+    /// Returns whether that changes `is_append`.
+    fn apply_flags(&mut self, call: Option<WriteCall>) -> bool {
+        let is_append = call.and_then(|call| call.append_override);
+        is_append
+            .is_some_and(|is_append| std::mem::replace(&mut self.is_append, is_append) != is_append)
+    }
+
+    fn begin_change(&self, open: &OpenFile) -> RangeChange {
+        match (self.is_cached, self.is_append) {
+            (true, _) => open
+                .file
+                .begin_change(ChangeKind::Cached, self.range.clone()),
+            (false, false) => open
+                .file
+                .begin_change(ChangeKind::Direct, self.range.clone()),
+            // It replaces no byte. Another mount may have written at the kernel's size.
+            (false, true) => open.file.begin_change(ChangeKind::Direct, 0..0),
+        }
+    }
+
+    fn get_position(&self) -> WritePosition {
+        match self.is_append {
+            true => WritePosition::Append,
+            false => WritePosition::At(self.range.start),
+        }
+    }
+}
+
+/// Returns `caller` if its change clears a bit of the mode that this mount knows. The commit clears the
+/// bits that another mount has set since.
+fn filter_caller(
+    open: &OpenFile, caller: Option<UnprivilegedCaller>,
+) -> Option<UnprivilegedCaller> {
+    open.file.set_unprivileged(caller.is_some());
+    caller.filter(|caller| {
+        let attributes = open.file.get_cached_attributes();
+        caller.get_cleared_mode(&attributes) != attributes.mode
+    })
+}
+
+impl FileWriter {
+    /// Does all of a write that needs no wait. Returns `None` if that completes it.
+    pub fn begin_write(
+        &self, open: &OpenFile, mut request: WriteRequest, data: &[u8],
+    ) -> Option<UnfinishedWrite> {
+        open.cache
+            .state
+            .lock()
+            .record_change_request(!request.is_cached);
+        request.caller = filter_caller(open, request.caller);
+        open.may_undo_write
+            .fetch_or(request.is_direct, Ordering::Relaxed);
+        let is_awaited = request.is_awaited(open);
+        let call = request.poll_call(open, is_awaited);
+        let write_call = match call {
+            Poll::Ready(Some(call)) if call.number == libc::SYS_io_submit => Poll::Pending,
+            call => call.map(|call| WriteCall::new(call?)),
+        };
+        if let Poll::Ready(Some(WriteCall {
+            append_override: None,
+            ..
+        })) = write_call
+        {
+            open.cache.state.lock().record_inode_lock();
+        }
+        let is_placed = write_call.map(|call| {
+            request.apply_flags(call);
+            let is_next = || {
+                request.is_serial(call)
+                    || open.append_order.is_next(&open.cache, request.range.start)
+            };
+            !request.is_append
+                || call.is_none_or(|call| !call.may_exceed_request(data.len())) && is_next()
+        });
+        let (range, change) = (&request.range, request.begin_change(open));
+        let ambiguous_write = match write_call {
+            Poll::Ready(Some(_)) => None,
+            _ if request.is_append => None,
+            _ => AmbiguousWrite::new(open, range),
+        };
+        let is_ready = request.caller.is_none()
+            && ambiguous_write.is_none()
+            && !change.has_predecessor()
+            && !request.is_cached
+            && !request.is_fenced
+            && is_placed == Poll::Ready(true)
+            && !open.whole_appends.has_buffered_remainder();
+        let data_hash = write_call.is_pending().then(|| hash_data(data));
+        let attempt = is_ready.then(|| open.file.try_write(request.get_position(), data));
+        let data = match attempt.flatten() {
+            Some(Ok(())) => {
+                change.mark_visible();
+                let mut state = open.cache.state.lock();
+                let invalidation = state.begin_invalidation(state.get_affected_range(range));
+                if invalidation.is_none() && !request.is_synchronous {
+                    state.finish_write(range.end, request.is_append);
+                    return None;
+                }
+                Ok(None)
+            }
+            Some(Err(error)) => Err(error.into()),
+            None => self.stalled_writes.hold_data(data).map(Some),
+        };
+        let queued_append =
+            (request.is_append || write_call.is_pending() || ambiguous_write.is_some())
+                .then(|| open.append_order.add_request(range.start));
+        Some(UnfinishedWrite {
+            pending_write: PendingWrite::new(open.cache.clone(), range.clone()),
+            request,
+            change,
+            is_awaited,
+            call,
+            data_hash,
+            ambiguous_write,
+            queued_append,
+            data,
+        })
+    }
+
+    /// Returns the number of written bytes.
+    pub async fn finish_write(
+        &self, open: &Arc<OpenFile>, write: UnfinishedWrite, fence: Fence<'_>,
+    ) -> RequestResult<u32> {
+        let WriteRequest {
+            range, is_cached, ..
+        } = &write.request;
+        let cached_write = is_cached.then(|| CachedWrite::new(open, range.clone()));
+        let _request = is_cached.then(|| {
+            open.cache
+                .racing_requests
+                .locked_ranges
+                .add_request(range.end - 1..range.end)
+        });
+        let length_bytes = (range.end - range.start) as u32;
+        let result = {
+            let change = pin!(async {
+                let _locks = fence.require_locks(open).await;
+                self.apply_write(open, write, cached_write.as_ref()).await
+            });
+            fence.run_change(change).await
+        };
+        let is_complete = matches!(result, Ok(written_bytes) if written_bytes == length_bytes);
+        if let Some(cached_write) = cached_write.filter(|_| !is_complete) {
+            cached_write.undo_copy().await;
+        }
+        result
+    }
+
+    async fn apply_write(
+        &self, open: &OpenFile, write: UnfinishedWrite, cached_write: Option<&CachedWrite<'_>>,
+    ) -> RequestResult<u32> {
+        let UnfinishedWrite {
+            mut request,
+            mut change,
+            is_awaited,
+            call,
+            data_hash,
+            ambiguous_write,
+            queued_append,
+            pending_write,
+            data,
+        } = write;
+        let (range, cache) = (&request.range.clone(), &open.cache);
+        let failure_guard = scopeguard::guard((), |()| {
+            open.whole_appends.end_call();
+            open.append_order.record_failure(range.end);
+            open.may_undo_write
+                .fetch_or(!open.mode.is_cached, Ordering::Relaxed);
+            open.file.record_error_report(ErrorReport::Explicit);
+        });
+        if let Some(data) = data? {
+            let system_call = match call {
+                Poll::Ready(call) => call,
+                Poll::Pending => request.read_call(is_awaited).await,
+            };
+            let mut call = request
+                .find_write(open, system_call, data_hash, is_awaited)
+                .await;
+            if let Some(candidate) =
+                call.filter(|call| !is_awaited && call.append_override == Some(true))
+            {
+                let length_bytes = match request.is_serial(call) {
+                    true => range.end - range.start,
+                    false => candidate.count_bytes().await,
+                };
+                if Box::pin(pending_write.precedes_append(length_bytes)).await {
+                    call = None;
+                }
+            }
+            let append_override = call.and_then(|call| call.append_override);
+            if call.is_some_and(|call| !call.is_asynchronous) && append_override.is_none() {
+                cache.state.lock().record_inode_lock();
+            }
+            if let Some(append) = &queued_append
+                && append_override.unwrap_or(request.is_append)
+                && !request.is_serial(call)
+            {
+                append.wait_for_predecessors(cache).await?;
+            }
+            if let Some((write, append)) = ambiguous_write.zip(queued_append.as_ref())
+                && system_call.is_none_or(|call| call.number == libc::SYS_io_uring_enter)
+            {
+                Box::pin(write.check_range(open, append)).await?;
+            }
+            self.prepare_change(open, &change, request.caller).await?;
+            let (mut data, _permit) = data.load_data().await?;
+            if let Some(candidate) = call.filter(|_| !is_awaited && append_override.is_some())
+                && !candidate.is_asynchronous
+                && !open
+                    .whole_appends
+                    .expects_request(candidate.caller, range.start)
+                && !candidate.has_prefix(&data).await
+            {
+                call = None;
+            }
+            if request.apply_flags(call) && !request.is_cached {
+                change = request.begin_change(open);
+                change.wait_for_predecessors().await;
+            }
+            let record = match request.thread.filter(|_| request.is_append) {
+                Some(thread) => Some(
+                    open.whole_appends
+                        .select_data(thread, call, range.start, data.clone())
+                        .await,
+                ),
+                None => None,
+            };
+            if let Some(cached_write) = cached_write {
+                data = cached_write.prepare_data(request.id, data);
+            }
+            let (record, _record_permit) = record.unwrap_or((data.clone(), None));
+            let is_first_part = request.is_append
+                && call.is_none()
+                && cached_write.is_some_and(CachedWrite::begin_append_group);
+            // The kernel sends an `FSYNC` after a synchronous cached write.
+            request.is_synchronous &= !is_first_part;
+            if let Err(error) = open.file.write_owned(request.get_position(), record).await {
+                drop(change);
+                let written_bytes = match cached_write.filter(|_| !request.is_append) {
+                    Some(write) => Box::pin(write.keep_dirty_prefix(request.id, &data)).await?,
+                    None => 0,
+                };
+                if written_bytes == 0 {
+                    return Err(error.into());
+                } else if request.is_synchronous {
+                    open.file.flush().await?;
+                }
+                scopeguard::ScopeGuard::into_inner(failure_guard);
+                return Ok(written_bytes);
+            }
+            if let Some(cached_write) = cached_write {
+                cached_write.record_bases(&data, request.is_append);
+                change.record_data(data.clone());
+                if !is_first_part {
+                    open.file.end_append_group(None);
+                }
+            }
+            // A fill that has waited for the write must reach its end.
+            cache
+                .state
+                .lock()
+                .record_write_end(range.end, request.is_append);
+            change.mark_visible();
+        }
+        match cached_write {
+            Some(cached_write) => cached_write.finish_write(request.is_append).await,
+            None => cache.drop_written_pages(range, request.is_append).await?,
+        }
+        drop(change);
+        if request.is_synchronous {
+            open.file.flush().await?;
+        }
+        scopeguard::ScopeGuard::into_inner(failure_guard);
+        Ok((range.end - range.start) as u32)
+    }
+
+    /// Buffers mapped pages. The request has no caller, and no effect on the kernel's size.
+    pub async fn write_back_pages(
+        &self, open: &OpenFile, write_back: RangeChange, range: Range<u64>,
+        data: RequestResult<StalledData>,
+    ) -> RequestResult<()> {
+        let _request = open
+            .cache
+            .racing_requests
+            .locked_ranges
+            .add_request(range.clone());
+        let (pages, _permit) = (async { data?.load_data().await }.await).inspect_err(|error| {
+            let reason = format!("cannot hold the mapped pages {range:?}: {error:?}");
+            (open.file).record_dropped_range(range.clone(), Error::Unavailable { reason });
+        })?;
+        open.file
+            .write_pages(&write_back, range.start, &pages)
+            .await;
+        Ok(())
+    }
+
+    pub async fn allocate_range(
+        &self, open: &OpenFile, range: Range<u64>, flags: FallocateFlags,
+        caller: Option<UnprivilegedCaller>,
+    ) -> RequestResult<()> {
+        let is_hole_punched = flags.intersects(
+            FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE,
+        );
+        let is_size_extended = !flags.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
+        let changed_range = if is_hole_punched {
+            range.clone()
+        } else {
+            range.end..range.end
+        };
+        open.cache.state.lock().record_change_request(false);
+        open.cache.state.lock().has_been_extended |= is_size_extended;
+        let change = open
+            .file
+            .begin_change(ChangeKind::Direct, changed_range.clone());
+        self.prepare_change(open, &change, filter_caller(open, caller))
+            .await?;
+        let guard = open.cache.begin_change(changed_range.clone());
+        let result = open
+            .file
+            .change_range(
+                range.start,
+                range.end - range.start,
+                is_hole_punched,
+                is_size_extended,
+            )
+            .await;
+        guard.finish_change(&result);
+        result?;
+        change.mark_visible();
+        if !is_size_extended {
+            return open.cache.drop_pages(changed_range).await;
+        }
+        open.cache.drop_written_pages(&changed_range, false).await?;
+        open.cache.prepare_extension(range.end).await
+    }
+
+    async fn prepare_change(
+        &self, open: &OpenFile, change: &RangeChange, caller: Option<UnprivilegedCaller>,
+    ) -> RequestResult<()> {
+        change.wait_for_predecessors().await;
+        if let Some(caller) = caller {
+            let mode = open.file.get_cached_attributes().mode;
+            caller
+                .clear_bits(&self.client, open.cache.inode, mode)
+                .await?;
+        }
+        Ok(())
+    }
+}

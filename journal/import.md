@@ -7,7 +7,7 @@ A serial tool waits for several commits per file: 33 to 123 files a second with 
 ## Choices
 
 - **Ordinary client calls, 3,072 at once.** They share stripes and commits. A batched command would need a new stored format.
-- **No journal of the import**, since it could disagree with the filesystem. A file gets its name [when it is complete](K57-import-swaps-contents.md).
+- **No journal of the import**, since it could disagree with the filesystem. A file gets its name [when it is complete](bugs/K57-import-swaps-contents.md).
   The figures below were measured without that fourth mutation.
 
 The first run made 1,700 files a second. The write buffer scanned all dirty files under its lock after each flush. It now pauses 1 ms per 256 dirty

@@ -32,7 +32,7 @@ removed drives, destroyed bytes that a second read could have returned. Commit f
 | **Keep every zone that has failed on the codeword, and decode only the lost blocks again with the planner's backoff** | Chosen. It replaces the rule for returning drives, and changes no stored type |
 
 It costs a few zones for each damaged segment until the operator restores or deletes the file, which `status` demands anyway. A returning drive is noticed up to 30 s later.
-Without a spare node it caused [K11](K11-lost-bytes-without-spare-node.md).
+Without a spare node it caused [K11](bugs/K11-lost-bytes-without-spare-node.md).
 
 Two more paths had the same fault. Reconciliation reset a kept zone whose header was unreadable at a start, and a drive never repeated a read that had failed slowly, as after a timeout.
 

@@ -13,7 +13,7 @@ lack a committed entry.
 | Trust the drive | The model below finds a counterexample after 4,544 states. |
 | Rejoin under a new id after every restart | Safe, but a restart of the whole cluster leaves no voter. |
 | Require an answer from every peer | Safe, but one dead node blocks every restart. |
-| **A new id for a blank drive; a poll of the peers after every restart** | Costs 0.2 s if all peers answer, and [more](K3-timeout-undoes-a-rename.md) if a peer is silent after a reboot and there is no leader. |
+| **A new id for a blank drive; a poll of the peers after every restart** | Costs 0.2 s if all peers answer, and [more](bugs/K3-timeout-undoes-a-rename.md) if a peer is silent after a reboot and there is no leader. |
 
 ## The first rule was not sufficient
 

@@ -43,4 +43,4 @@ A tree of 70,155 inodes that `8881a29` wrote came back identical in 7.5 s.
 
 - A drive that has not reported counts as one zone, so ten nodes with one new drive can seem full. Releases now wait for the reports.
 - A restore reported success for a tree whose oldest entries had been purged. Directories now record that.
-- A cluster without a spare node lost the retained segments of a failed or drained node: see [K12](K12-failure-destroys-trash.md).
+- A cluster without a spare node lost the retained segments of a failed or drained node: see [K12](bugs/K12-failure-destroys-trash.md).

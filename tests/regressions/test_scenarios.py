@@ -39,7 +39,7 @@ def test_scenario(script, tmp_path):
         warnings.warn(f"{script.stem} is expected to fail in some runs, and passed", stacklevel=1)
 
 
-def test_readme_lists_expected_failures():
-    readme = (Path(__file__).parents[2] / "README.md").read_text()
+def test_known_issues_list_expected_failures():
+    known_issues = (Path(__file__).parents[2] / "docs/known-issues.md").read_text()
     failing_ids = {script.name.partition("_")[0] for script in SCRIPTS if get_marker(script)}
-    assert failing_ids <= set(re.findall(r"\bK\d+\b", readme))
+    assert failing_ids <= set(re.findall(r"\bK\d+\b", known_issues))

@@ -538,7 +538,7 @@ async fn empty_replicas_above_the_limit_do_not_fill_the_drive() {
     assert!(store.count_replicas() > store.get_max_replica_count());
 }
 
-/// Expected failure, see journal/K77-full-metadata-drives-refuse-deletion.md.
+/// Expected failure, see journal/bugs/K77-full-metadata-drives-refuse-deletion.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the drive is full")]
 async fn small_snapshots_of_replicas_above_the_limit_leave_space_for_commands() {

@@ -124,7 +124,7 @@ async fn stopped_divergent_voter_is_kept_until_it_is_drained_or_erased() {
     assert!(!cluster.wait_for_leader(GROUP).await.1.has_divergent_voter());
 }
 
-/// Expected failure, see journal/K296-served-state-destroys-the-correct-one.md.
+/// Expected failure, see journal/bugs/K296-served-state-destroys-the-correct-one.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "no voter is divergent")]
 async fn new_leader_keeps_a_stopped_divergent_voter() {
@@ -141,7 +141,7 @@ async fn new_leader_keeps_a_stopped_divergent_voter() {
     assert_divergent_voters_are_kept(&cluster, &[4]).await;
 }
 
-/// Expected failure, see journal/K296-served-state-destroys-the-correct-one.md.
+/// Expected failure, see journal/bugs/K296-served-state-destroys-the-correct-one.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "no voter is divergent")]
 async fn divergent_voter_keeps_its_state_after_the_log_is_purged() {

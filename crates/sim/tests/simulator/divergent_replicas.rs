@@ -218,7 +218,7 @@ fn space_is_reclaimed_without_a_divergent_replica() {
     replace_file_repeatedly(&[]);
 }
 
-/// Expected failure, see journal/K296-served-state-destroys-the-correct-one.md.
+/// Expected failure, see journal/bugs/K296-served-state-destroys-the-correct-one.md.
 #[test]
 #[should_panic(expected = "blocks for 30 s")]
 fn space_is_reclaimed_beside_a_divergent_replica() {

@@ -464,7 +464,7 @@ fn overwrite_of_many_extents_equals_their_single_removals_and_takes_less_time() 
     assert!(bulk * 2 < single);
 }
 
-/// Expected failure, see journal/K24-long-steps-on-many-extents.md.
+/// Expected failure, see journal/bugs/K24-long-steps-on-many-extents.md.
 #[test]
 #[should_panic(expected = "exceeds removal_budget")]
 fn overwrite_removes_no_more_extents_than_its_budget() {

@@ -18,7 +18,7 @@ The first request copies the whole record from its caller's memory and buffers i
 
 ## Why it stays open
 
-An unknown caller's requests [do not reveal the end of a call](fuse-contract.md#two-limits-that-the-protocol-cannot-remove). The mount could hold each commit until it has had the inode's lock, but not with `O_DSYNC`:
+An unknown caller's requests [do not reveal the end of a call](../fuse-contract.md#two-limits-that-the-protocol-cannot-remove). The mount could hold each commit until it has had the inode's lock, but not with `O_DSYNC`:
 `fuse_direct_write_iter` sends no `FSYNC`, so each request may be the last and must commit before its reply.
 
 A record commits at once only if all of it is in the mount's memory, and a call can have 2 GiB. So those above 64 MiB are split too.

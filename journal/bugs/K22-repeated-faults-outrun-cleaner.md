@@ -10,7 +10,7 @@ Checkpoints got slower from fault to fault, up to 10.9 s. On twelve nodes at 85%
 
 ## Cause
 
-Probably [the cleaner's throughput](stranded-zones.md): each fault leaves segments with unwritten tails or fewer columns, which take the zones that the next checkpoint needs.
+Probably [the cleaner's throughput](../stranded-zones.md): each fault leaves segments with unwritten tails or fewer columns, which take the zones that the next checkpoint needs.
 
 ## Why it stays open
 

@@ -16,7 +16,7 @@ Each late target had its own search once a second, with new random candidates, a
 
 A process runs at most two searches at once, and they share their candidates for a second. A direct ping waits for 5 s. A relay must return three pings in succession. The benchmark uses relays again.
 
-The full model with 1,500 clients was not run again. Its failure has [another explanation](control-plane.md#checkpoints-on-more-nodes).
+The full model with 1,500 clients was not run again. Its failure has [another explanation](../control-plane.md#checkpoints-on-more-nodes).
 
 ## Cost
 

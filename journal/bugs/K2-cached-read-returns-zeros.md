@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tests in [fuse-contract.md](fuse-contract.md), and a model-run test with readers beside rewrites.
+The tests in [fuse-contract.md](../fuse-contract.md), and a model-run test with readers beside rewrites.
 
 ## Symptom
 
@@ -19,7 +19,7 @@ Before a smaller size reaches the kernel, the mount drops the page that it would
 
 ## Why it stays open
 
-A reader can still be preempted between taking the padded page and loading the size. [fuse-contract.md](fuse-contract.md#two-limits-that-the-protocol-cannot-remove)
+A reader can still be preempted between taking the padded page and loading the size. [fuse-contract.md](../fuse-contract.md#two-limits-that-the-protocol-cannot-remove)
 shows that no notification prevents that. Only bypassing the cache does, which [loses the reads into mappings](K45-read-into-mapping-is-lost.md) for good, and forbids shared mappings before Linux 6.6.
 The `open` decides the mode, before the mount can know whether a mapping follows. So an `O_RDWR` descriptor has either this race or that loss, and it has the race.
 

@@ -24,7 +24,7 @@ The offset of a repetition is right for both kinds. Python repeats the call by i
 
 ## Failed attempts
 
-Failing every ambiguous write at its commit failed ordinary concurrent rewrites; see [unknown-calls.md](unknown-calls.md).
+Failing every ambiguous write at its commit failed ordinary concurrent rewrites; see [unknown-calls.md](../unknown-calls.md).
 
 ## Why it stays open
 
@@ -41,7 +41,7 @@ Recalling the kernel's size before another mount's commit is acknowledged was no
 
 ## Cost
 
-One read of `/proc` for each write; [fuse-gaps.md](fuse-gaps.md) measured 3.8 µs. At a load average of 140, the median 4 KiB write took 18 and 22 µs in two runs, and 16 µs before.
+One read of `/proc` for each write; [fuse-gaps.md](../fuse-gaps.md) measured 3.8 µs. At a load average of 140, the median 4 KiB write took 18 and 22 µs in two runs, and 16 µs before.
 
 An extending write of `io_submit` is copied once more and hashed. That of an unknown caller without `O_TRUNC` needs the file's leased attributes, so it waits during an outage. On a loaded host, 4 KiB took 0.55 to 1.0 ms instead of 0.1 ms. Such a caller's
 plain overwrite at exactly the old size gets the `EINTR` too.

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The review in [mapped-files.md](mapped-files.md), and a model-run test with two mounts.
+The review in [mapped-files.md](../mapped-files.md), and a model-run test with two mounts.
 
 ## Symptom
 

@@ -24,7 +24,7 @@ The other inputs of `apply` were checked by reading the whole difference between
 the quota mark of a file that is written without a link, the trash's horizon, and the trees in a vote. They now depend on the version. The cluster map's commands did not differ.
 
 2004859 may already have made replicas differ, because it replayed from different snapshots. Answers then depended on the leader. So a leader now
-[compares the voters' states](../docs/replication.md#comparison-of-states) after each restart, and only the selected state is served. `status` and `fsck` name the other replicas.
+[compares the voters' states](../../docs/replication.md#comparison-of-states) after each restart, and only the selected state is served. `status` and `fsck` name the other replicas.
 
 ## Failed attempts
 

@@ -10,7 +10,7 @@ At 85 to 90% full, `close` takes over 5 s.
 
 ## Cause
 
-The live data does not fit on the healthy nodes, so the empty zones [collect on the faulty ones](stranded-zones.md). Writers waited for a whole new segment, although other streams
+The live data does not fit on the healthy nodes, so the empty zones [collect on the faulty ones](../stranded-zones.md). Writers waited for a whole new segment, although other streams
 of their shard had unwritten tails. Only one column at a time moved to a faulty drive. Several seeds come close to the limit, so any change of timing changes which of them fail.
 
 ## Partial fix

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tests in [fuse-contract.md](fuse-contract.md), and a model-run test of log rotation.
+The tests in [fuse-contract.md](../fuse-contract.md), and a model-run test of log rotation.
 
 ## Symptom
 

@@ -7,18 +7,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shinglefs_client::{Access, Client, File, WritePosition};
+use shinglefs_maintenance::change_quota;
 use shinglefs_protocol::cluster::{AdminAction, ChangeCluster};
 use shinglefs_protocol::file::{
     CreateLink, FileKind, FileLock, LIFETIME_XATTR, LockMode, RenameEntry, RenameMode,
-    SetAttributes, SetXattr, XattrPrecondition,
+    SetAttributes, SetXattr, Timestamp, XattrPrecondition,
 };
+use shinglefs_protocol::quota::{ChangeQuota, QuotaChange, QuotaSubject};
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, InodeId, Result, ZoneId};
 use shinglefs_sim::files::{
     create_directory_on, create_path, describe_inode, generate_content, remove_path, write_file,
 };
 use shinglefs_sim::stored::{
-    ARCHIVE_NAME, MANIFEST_NAME, create_manifest, create_options, store_cluster,
+    ARCHIVE_NAME, MANIFEST_NAME, QUOTA_LIMIT, TRASHED_CONTENT, create_manifest, create_options,
+    store_cluster,
 };
 use shinglefs_sim::{Cluster, CrashTrigger};
 use shinglefs_zone::ZonedDevice;
@@ -41,14 +44,14 @@ async fn set_xattr(
     client.set_xattr(request).await
 }
 
-/// Creates every kind of inode in `parent`, and a hard link in `other_parent`. Returns a file that
-/// is open, locked and unlinked.
+/// Creates every kind of inode in `parent`, and a hard link in `other_parent`. Returns two files
+/// that are open and locked. The second is unlinked.
 async fn create_inodes(
     client: &Client,
     parent: InodeId,
     other_parent: InodeId,
     prefix: &str,
-) -> Result<File> {
+) -> Result<[File; 2]> {
     let get_path = |name: &str| create_path(parent, format!("{prefix}-{name}"));
     let describe = |name: &str| describe_inode(&get_path(name));
     let seed = parent.0 + prefix.len() as u64;
@@ -97,14 +100,40 @@ async fn create_inodes(
     };
     client.create_link(link).await?;
 
+    let truncated = get_path("truncated");
+    write_file(client, &truncated, &generate_content(seed + 2, 9000)).await?;
+    let inode = client.look_up(parent, truncated.1).await?.inode;
+    for (size_bytes, seconds) in [
+        (Some(5000), None),
+        (Some(7000), None),
+        (None, Some(1 << 30)),
+    ] {
+        let changes = SetAttributes {
+            inode,
+            size_bytes,
+            modification_time: seconds.map(|seconds| Timestamp {
+                seconds,
+                nanoseconds: 7,
+            }),
+            ..SetAttributes::default()
+        };
+        client.set_attributes(changes).await?;
+    }
+    write_file(client, &get_path("trashed"), TRASHED_CONTENT).await?;
+    remove_path(client, &get_path("trashed"), false).await?;
+
+    let lock = FileLock::for_whole_file(true, 1, LockMode::Exclusive);
+    let locked = client
+        .create_file(describe("locked"), Access::ReadWrite)
+        .await?;
+    locked.set_lock(lock, std::future::pending()).await?;
     let orphan = client
         .create_file(describe("orphan"), Access::ReadWrite)
         .await?;
     orphan.write(WritePosition::At(0), b"orphan").await?;
-    let lock = FileLock::for_whole_file(true, 1, LockMode::Exclusive);
     orphan.set_lock(lock, std::future::pending()).await?;
     remove_path(client, &get_path("orphan"), false).await?;
-    Ok(orphan)
+    Ok([locked, orphan])
 }
 
 /// Fills a directory on each shard. The names start with `prefix`.
@@ -114,17 +143,26 @@ fn fill_directories(
     prefix: &'static str,
 ) -> Vec<File> {
     cluster.run_on_client(0, async move |client| {
-        let mut orphans = Vec::new();
+        let mut open_files = Vec::new();
         for (index, parent) in directories.into_iter().enumerate() {
             let other_parent = directories[(index + 1) % directories.len()];
-            orphans.push(
+            open_files.extend(
                 create_inodes(&client, parent, other_parent, prefix)
                     .await
                     .unwrap(),
             );
         }
-        orphans
+        open_files
     })
+}
+
+fn set_quota(cluster: &mut Cluster, subject: QuotaSubject) {
+    let change = QuotaChange::Set {
+        bytes: Some(QUOTA_LIMIT.bytes),
+        inode_count: Some(QUOTA_LIMIT.inode_count),
+    };
+    let request = ChangeQuota { subject, change };
+    cluster.run_on_admin(async |auditor| change_quota(&auditor.cluster, request).await.unwrap());
 }
 
 fn trigger_snapshots(cluster: &mut Cluster, directories: [InodeId; 3]) {
@@ -185,12 +223,17 @@ fn main() {
             .unwrap();
         directories
     });
-    let _first_orphans = fill_directories(&mut cluster, directories, "snapshot");
+    let _first_files = fill_directories(&mut cluster, directories, "snapshot");
+    set_quota(&mut cluster, QuotaSubject::Directory(InodeId::ROOT));
+    set_quota(&mut cluster, QuotaSubject::User(1000));
     // The cleaner converts the staging segments meanwhile.
     cluster.run_for(Duration::from_secs(120));
     trigger_snapshots(&mut cluster, directories);
     assert_eq!(count_snapshots(&mut cluster), 4 * 5, "one for each replica");
-    let _second_orphans = fill_directories(&mut cluster, directories, "log");
+    let _second_files = fill_directories(&mut cluster, directories, "log");
+    set_quota(&mut cluster, QuotaSubject::Directory(directories[0]));
+    // The shards move the closed files without a link to the trash.
+    cluster.run_for(Duration::from_secs(4));
 
     let segments = cluster.run_on_admin(async |auditor| auditor.audit_segments().await);
     let has_stream = |is_expected: fn(Stream) -> bool, data_column_count| {

@@ -9,6 +9,7 @@ use std::process::Command;
 
 use shinglefs_environment::Environment;
 use shinglefs_protocol::ZoneId;
+use shinglefs_protocol::quota::Amount;
 use shinglefs_zone::{DeviceGeometry, Emulator, ZoneCondition, ZonedDevice};
 
 pub use manifest::create_manifest;
@@ -17,6 +18,13 @@ use crate::{Cluster, ClusterOptions};
 
 pub const ARCHIVE_NAME: &str = "drives.tar.gz";
 pub const MANIFEST_NAME: &str = "manifest.txt";
+/// Of each file in the trash of a stored cluster.
+pub const TRASHED_CONTENT: &[u8] = b"content of a removed file";
+/// Of each quota of a stored cluster.
+pub const QUOTA_LIMIT: Amount = Amount {
+    bytes: 1 << 30,
+    inode_count: 1000,
+};
 
 /// The smallest cluster that uses 8+2 coding.
 pub fn create_options() -> ClusterOptions {

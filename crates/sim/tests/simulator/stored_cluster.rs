@@ -3,14 +3,18 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
+use shinglefs_maintenance::{RestoreRequest, fetch_quota_report, restore_path};
 use shinglefs_node::NodeOptions;
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::quota::Amount;
+use shinglefs_protocol::file::{DirectoryEntry, FileLock, LockMode};
+use shinglefs_protocol::quota::{Amount, QuotaKey, QuotaReport};
 use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_sim::audit::Auditor;
+use shinglefs_sim::files::{create_path, list_directory, open_path, read_file};
 use shinglefs_sim::stored::{
-    ARCHIVE_NAME, MANIFEST_NAME, create_full_shard_options, create_manifest, create_options,
-    load_cluster,
+    ARCHIVE_NAME, MANIFEST_NAME, QUOTA_LIMIT, TRASHED_CONTENT, create_full_shard_options,
+    create_manifest, create_options, load_cluster,
 };
 use shinglefs_sim::{Cluster, ClusterOptions, remove_tree};
 use shinglefs_zone::Fault;
@@ -26,7 +30,11 @@ fn get_stored_path(name: &str) -> PathBuf {
 }
 
 fn verify_manifest(cluster: &mut Cluster) {
-    let expected = std::fs::read_to_string(get_stored_path(MANIFEST_NAME)).unwrap();
+    verify_manifest_in(cluster, &get_stored_path(""));
+}
+
+fn verify_manifest_in(cluster: &mut Cluster, directory: &Path) {
+    let expected = std::fs::read_to_string(directory.join(MANIFEST_NAME)).unwrap();
     let actual = cluster.run_on_client(0, create_manifest).unwrap();
     assert_eq!(actual, Vec::from_iter(expected.lines()));
 }
@@ -109,10 +117,74 @@ fn trash_restores_all_stored_files() {
     );
 }
 
+/// Returns the directory and the name of the files with `suffix`: on each shard, one from the
+/// snapshot and one from the log.
+fn list_stored_files(cluster: &mut Cluster, suffix: &str) -> Vec<(InodeId, Bytes)> {
+    let entries = cluster.run_on_client(0, async |client| {
+        list_directory(&client, InodeId::ROOT).await.unwrap()
+    });
+    assert_eq!(entries.len(), 3);
+    let list_paths = |entry: &DirectoryEntry| {
+        ["snapshot", "log"]
+            .map(|prefix| create_path(entry.target.inode, format!("{prefix}-{suffix}")))
+    };
+    entries.iter().flat_map(list_paths).collect()
+}
+
+fn count_locked_files(cluster: &mut Cluster) -> usize {
+    let paths = list_stored_files(cluster, "locked");
+    cluster.run_on_client(0, async |client| {
+        let mut locked_count = 0;
+        for path in paths {
+            let file = open_path(&client, &path).await.unwrap().unwrap();
+            let lock = FileLock::for_whole_file(true, 1, LockMode::Shared);
+            locked_count += usize::from(file.find_lock_conflict(lock).await.unwrap().is_some());
+        }
+        locked_count
+    })
+}
+
+#[test]
+fn cluster_of_a4452cf6_keeps_its_files_locks_quotas_and_trash() {
+    let directory = get_stored_path("a4452cf6");
+    let mut cluster = load_cluster(5, create_options(), &directory.join(ARCHIVE_NAME));
+    assert_eq!(count_locked_files(&mut cluster), 6);
+    verify_manifest_in(&mut cluster, &directory);
+    assert!(cluster.observer.get_event_count("intent finished") > 0);
+    cluster.compare_replicas();
+
+    cluster.run_for(4 * SESSION_TIMEOUT);
+    assert_eq!(count_locked_files(&mut cluster), 0);
+    assert_eq!(cluster.observer.get_event_count("CreateReplica"), 0);
+    verify_manifest_in(&mut cluster, &directory);
+    let quotas = cluster.run_on_admin(async |auditor| fetch_quota_report(&auditor.cluster).await);
+    let QuotaReport { quotas, usage, .. } = quotas.unwrap();
+    let limits = Vec::from_iter(quotas.values().map(|quota| quota.limit));
+    assert_eq!(limits, [QUOTA_LIMIT; 3]);
+    assert_eq!(usage[&QuotaKey::User(1000)].inode_count, 6);
+
+    for path in list_stored_files(&mut cluster, "trashed") {
+        let request = RestoreRequest {
+            directory: path.0,
+            names: vec![path.1.clone()],
+            new_name: None,
+            max_age: None,
+            includes_ambiguous_removals: true,
+        };
+        (cluster.run_on_admin(async |auditor| restore_path(&auditor.cluster, request).await))
+            .unwrap();
+        let content = cluster.run_on_client(0, async move |client| read_file(&client, &path).await);
+        assert_eq!(content.unwrap(), TRASHED_CONTENT);
+    }
+    write_files(&mut cluster, &[100, 100_000]);
+    verify_files(&mut cluster, &[100, 100_000]);
+    let report = cluster.run_on_admin(Auditor::check_filesystem);
+    assert!(report.is_clean(), "{report:?}");
+}
+
 /// The cluster in `directory` lost power with a log that crosses the memory cap 100 times.
 fn verify_full_shard(directory: &str) {
     let directory = get_stored_path(directory);
-    let expected = std::fs::read_to_string(directory.join(MANIFEST_NAME)).unwrap();
     let adjustments: [fn(&mut NodeOptions); 2] = [
         |_| {},
         // Each replica then writes snapshots during its replay.
@@ -125,8 +197,7 @@ fn verify_full_shard(directory: &str) {
         };
         let mut cluster = load_cluster(1, options, &directory.join(ARCHIVE_NAME));
         for _ in 0..2 {
-            let actual = cluster.run_on_client(0, create_manifest).unwrap();
-            assert_eq!(actual, Vec::from_iter(expected.lines()));
+            verify_manifest_in(&mut cluster, &directory);
             let report = cluster.run_on_admin(Auditor::check_filesystem);
             assert_eq!(report.errors, [""; 0]);
             cluster.compare_replicas();
@@ -166,4 +237,9 @@ fn full_shard_of_5349e9c_keeps_its_files() {
 #[test]
 fn full_shard_of_c6e99a02_keeps_its_files() {
     verify_full_shard("full-c6e99a02");
+}
+
+#[test]
+fn full_shard_of_a4452cf6_keeps_its_files() {
+    verify_full_shard("full-a4452cf6");
 }

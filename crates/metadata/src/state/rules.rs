@@ -27,9 +27,11 @@ pub enum RulesVersion {
     V4,
     /// Release c6e99a02.
     V5,
+    /// Release a4452cf6.
+    V6,
     /// The current version.
     #[default]
-    V6,
+    V7,
 }
 
 impl Command {

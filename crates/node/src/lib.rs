@@ -128,7 +128,7 @@ impl Node {
         let refresh_revocations = {
             // The lock keeps an older set from replacing a newer one.
             let (host, apply) = (host.clone(), Arc::new(Mutex::new(apply_revocations)));
-            move || apply.lock()(&host.get_revoked_serials())
+            move || apply.lock()(&host.get_node_record().revoked_serials.clone())
         };
         refresh_revocations();
         // Until here, peers get a refused connection at once instead of a timeout.
@@ -191,7 +191,8 @@ impl Node {
             move |admin::SaveRevocation(serial)| {
                 let (host, refresh_revocations) = context.clone();
                 async move {
-                    host.save_revoked_serial(serial)
+                    host.update_node_record(|record| record.revoked_serials.extend([serial]));
+                    host.sync_node_record()
                         .await
                         .map(|()| refresh_revocations())
                 }
@@ -223,7 +224,9 @@ impl Node {
             let (host, storage) = (host.clone(), storage.clone());
             move |map: &ClusterMap| {
                 storage.set_min_terms(&map.min_terms);
-                host.add_revoked_serials(&map.revoked_serials);
+                host.update_node_record(|record| {
+                    record.revoked_serials.extend(&map.revoked_serials)
+                });
                 refresh_revocations();
                 has_map.store(true, Ordering::Release);
                 fetcher.mark_as_complete();

@@ -97,7 +97,7 @@ impl RevocationFetcher {
                 .send_if_modified(|addresses| addresses.insert(sender_address));
             std::future::ready(Ok(RevocationList {
                 node: fetcher.config.node,
-                serials: fetcher.host.get_revoked_serials(),
+                serials: fetcher.host.get_node_record().revoked_serials.clone(),
                 peer_addresses: fetcher.list_peer_addresses(),
             }))
         });
@@ -131,7 +131,8 @@ impl RevocationFetcher {
                 && *seed != config.address
                 && let Ok(list) = rpc.call(seed, &request, CALL_TIMEOUT).await
             {
-                self.host.add_revoked_serials(&list.serials);
+                self.host
+                    .update_node_record(|record| record.revoked_serials.extend(&list.serials));
                 apply_revocations();
             }
         }
@@ -156,7 +157,7 @@ impl RevocationFetcher {
         if cluster.is_view_current() {
             return Ok(());
         }
-        let known_serials = self.host.get_revoked_serials();
+        let known_serials = self.host.get_node_record().revoked_serials.clone();
         let confirmation = async {
             let mut confirmation_time = self.confirmation_time.lock().await;
             if confirmation_time.is_some_and(|time| time.elapsed() < MAX_ANSWER_AGE) {
@@ -178,7 +179,9 @@ impl RevocationFetcher {
         };
         // A new serial may be the caller's. Any other caller can repeat its request.
         match timeout(CALL_TIMEOUT, confirmation).await {
-            Ok(()) if self.host.get_revoked_serials() == known_serials => Ok(()),
+            Ok(()) if self.host.get_node_record().revoked_serials.clone() == known_serials => {
+                Ok(())
+            }
             _ => Err(Error::NodeStarting {
                 node: self.config.node,
             }),
@@ -225,7 +228,7 @@ impl RevocationFetcher {
             addresses = tokio::select! {
                 biased;
                 Some((address, list)) = calls.next() => {
-                    self.host.add_revoked_serials(&list.serials);
+                    self.host.update_node_record(|record| record.revoked_serials.extend(&list.serials));
                     apply_revocations();
                     answering_nodes.insert(list.node);
                     self.node_count.fetch_max(answering_nodes.len(), Ordering::Release);

@@ -94,6 +94,15 @@ pub enum Error {
     /// This attempt was not executed. `time` is that of the leader.
     #[error("the deadline of the mutation has passed at {time:?}")]
     DeadlinePassed { time: TermTime },
+    /// The node may have missed a revocation or a recovery, so it serves and sends no request.
+    #[error(
+        "it reaches only {reached_count} of {member_count} nodes, and serves nothing without a majority; start \
+         the others, or restart it with those that never return in `node_settings.destroyed_nodes`"
+    )]
+    NodeIsolated {
+        reached_count: usize,
+        member_count: usize,
+    },
 }
 
 impl Error {
@@ -105,8 +114,12 @@ impl Error {
                 | Self::Timeout { .. }
                 | Self::Unavailable { .. }
                 | Self::NotLeader { .. }
-                | Self::NodeStarting { .. }
-        )
+        ) || self.is_node_waiting()
+    }
+
+    /// Whether the node runs, and has refused the request because it waits for other nodes.
+    pub fn is_node_waiting(&self) -> bool {
+        matches!(self, Self::NodeStarting { .. } | Self::NodeIsolated { .. })
     }
 }
 

@@ -78,7 +78,7 @@ impl RecoveryService {
             cached_map: self.copies.store.cluster.get_map(),
             replicas: self.host.list_summaries(),
             failed_replicas: self.host.list_failed_replicas(),
-            revoked_serials: self.host.get_revoked_serials(),
+            revoked_serials: self.host.get_node_record().revoked_serials.clone(),
             displayed_plan: self.host.get_displayed_plan(),
         }
     }

@@ -66,7 +66,7 @@ pub async fn create_replicas(
         let calls =
             (nodes.iter()).map(|(node, address)| create_replica(rpc, group, *node, address, 0));
         match try_join_all(calls).await {
-            Err(Error::NodeStarting { .. }) if Instant::now() < deadline => {
+            Err(error) if error.is_node_waiting() && Instant::now() < deadline => {
                 sleep(POLL_INTERVAL).await
             }
             result => return result,

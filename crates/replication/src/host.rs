@@ -34,7 +34,7 @@ use crate::replacement::Candidate;
 use crate::replica::Replica;
 use crate::scrub::Scrubber;
 use crate::state_machine::{ErasedState, StateMachine};
-use crate::store::{SnapshotFile, Store, StoreError, Tombstones};
+use crate::store::{NodeRecord, SnapshotFile, Store, StoreError, Tombstones};
 use crate::supervisor::run_replica;
 use crate::types::{NULL_REPLICA, ReplicaId, SnapshotMeta};
 
@@ -181,7 +181,8 @@ impl ReplicaHost {
             let mut current = self.context.write();
             *context.candidates.lock() = current.candidates.lock().clone();
             *context.directory.lock() = current.directory.lock().clone();
-            (context.store).add_revoked_serials(&current.store.get_revoked_serials());
+            let node_record = current.store.get_node_record();
+            (context.store).update_node_record(|record| record.adopt(&node_record));
             (context.store).raise_min_map_term(current.store.get_min_map_term());
             (context.store).set_displayed_plan(current.store.get_displayed_plan());
             *current = context;
@@ -242,19 +243,18 @@ impl ReplicaHost {
         });
     }
 
-    /// Returns every revoked certificate that the node has learned of, also before its restart.
-    pub fn get_revoked_serials(&self) -> BTreeSet<u64> {
-        self.context.read().store.get_revoked_serials()
+    pub fn get_node_record(&self) -> Arc<NodeRecord> {
+        self.context.read().store.get_node_record()
     }
 
-    /// Does not wait for the drive.
-    pub fn add_revoked_serials(&self, serials: &BTreeSet<u64>) {
-        self.context.read().store.add_revoked_serials(serials);
+    /// Returns whether `update` has changed the record. Does not wait for the drive.
+    pub fn update_node_record(&self, update: impl FnOnce(&mut NodeRecord)) -> bool {
+        self.context.read().store.update_node_record(update)
     }
 
-    /// Waits until the revocation is durable.
-    pub async fn save_revoked_serial(&self, serial: u64) -> Result<()> {
-        Ok(self.get_context().store.save_revoked_serial(serial).await?)
+    /// Waits until the record is durable.
+    pub async fn sync_node_record(&self) -> Result<()> {
+        Ok(self.get_context().store.sync_node_record().await?)
     }
 
     /// Includes the replicas that are still recovering.

@@ -42,5 +42,8 @@ pub use restore::{
     is_term_superseded,
 };
 pub use state_machine::StateMachine;
-pub use store::{MarkBuffer, MarkFile, MarkStorage, PlanSummary, merge_revoked_serials};
+pub use store::{
+    FilesystemRecord, MarkBuffer, MarkFile, MarkStorage, MemberList, NodeRecord, PlanSummary,
+    merge_revoked_serials,
+};
 pub use types::{Member, ReplicaId, VOTER_COUNT};

@@ -56,8 +56,10 @@ pub struct RpcClient {
     channels: Arc<Mutex<ChannelPool>>,
     busy_servers: Arc<BusyServers>,
     relays: Option<Arc<RelayTable>>,
+    precondition: Option<Arc<Precondition>>,
 }
 
+type Precondition = dyn Fn() -> Result<()> + Send + Sync;
 type ChannelPool = FxHashMap<(Address, TrafficClass), Arc<Channel>>;
 
 impl RpcClient {
@@ -67,7 +69,30 @@ impl RpcClient {
             channels: Arc::default(),
             busy_servers: Arc::default(),
             relays: None,
+            precondition: None,
         }
+    }
+
+    /// Returns a handle to the same pool whose calls return the error of `check` while it fails.
+    pub fn with_precondition(
+        &self,
+        check: impl Fn() -> Result<()> + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            precondition: Some(Arc::new(check)),
+            ..self.clone()
+        }
+    }
+
+    pub fn without_precondition(&self) -> Self {
+        Self {
+            precondition: None,
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn check_precondition(&self) -> Result<()> {
+        self.precondition.as_ref().map_or(Ok(()), |check| check())
     }
 
     /// Returns a handle to the same pool whose calls survive a partial partition.
@@ -78,7 +103,7 @@ impl RpcClient {
         list_candidates: impl Fn(&Address) -> Vec<Address> + Send + Sync + 'static,
     ) -> Self {
         let direct = self.without_relays();
-        let relays = RelayTable::new(direct.clone(), Box::new(list_candidates));
+        let relays = RelayTable::new(direct.without_precondition(), Box::new(list_candidates));
         Self {
             relays: Some(Arc::new(relays)),
             ..direct
@@ -128,6 +153,7 @@ impl RpcClient {
         payload: Vec<Bytes>,
         timeout: Duration,
     ) -> Result<(R::Response, Bytes)> {
+        self.check_precondition()?;
         let relays = self.relays.as_deref();
         let relay = relays.and_then(|relays| relays.get_relay(address));
         let channel = self.get_channel(relay.as_ref().unwrap_or(address), R::TRAFFIC_CLASS);

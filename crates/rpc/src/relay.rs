@@ -266,7 +266,9 @@ impl Router {
         self.add_with_payload(move |RelayRequest::<ROLE>(call), payload| {
             let RelayCall { target, method, .. } = &call;
             let channel = match methods.contains(method) && is_known(target) {
-                true => Ok(rpc.get_channel(target, call.traffic_class)),
+                true => {
+                    (rpc.check_precondition()).map(|()| rpc.get_channel(target, call.traffic_class))
+                }
                 false => Err(Error::Unavailable {
                     reason: format!("this node does not relay method {method} to {target}"),
                 }),

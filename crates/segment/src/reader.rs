@@ -558,7 +558,7 @@ impl SegmentReader {
                         error.is_transient() || matches!(error, Error::DriveFailed { .. });
                     if is_retryable && health != DriveHealth::Lost {
                         silent_drives.push(drive);
-                        has_starting_node |= matches!(error, Error::NodeStarting { .. });
+                        has_starting_node |= error.is_node_waiting();
                     }
                     has_reset_zone |= matches!(error, Error::AllocationMismatch { .. });
                     has_media_error |= matches!(error, Error::ZoneFailed { .. });

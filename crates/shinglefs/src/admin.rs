@@ -231,7 +231,7 @@ pub async fn call_node_with_timeout<R: Request>(
     let deadline = Instant::now() + CALL_TIMEOUT;
     loop {
         match cluster.rpc().call(&info.address, request, limit).await {
-            Err(Error::NodeStarting { .. }) if Instant::now() < deadline => {
+            Err(error) if error.is_node_waiting() && Instant::now() < deadline => {
                 sleep(RETRY_INTERVAL).await
             }
             result => return result.with_context(|| node.to_string()),

@@ -262,7 +262,12 @@ pub(crate) async fn initialize_map(context: Arc<Context>, request: InitializeMap
             MapChange::SetCreationTime(time),
         ];
         // Those of an earlier filesystem with the same authority.
-        let serials = context.host.get_revoked_serials().into_iter();
+        let serials = context
+            .host
+            .get_node_record()
+            .revoked_serials
+            .clone()
+            .into_iter();
         changes.extend(
             serials.map(|serial| MapChange::Administer(AdminAction::RevokeCertificate(serial))),
         );

@@ -15,10 +15,10 @@ mod fuzz_tests;
 mod generations;
 mod mark;
 mod min_map_term;
+mod node_record;
 mod raft_log;
 mod record;
 mod replay;
-mod revocations;
 mod scrub;
 mod snapshot;
 mod space;
@@ -28,7 +28,7 @@ mod tombstones;
 mod writer;
 mod zones;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,10 +44,10 @@ pub use displayed_plan::PlanSummary;
 pub use generations::{Generation, Generations};
 use mark::LogMark;
 pub use mark::{MarkBuffer, MarkFile, MarkStorage};
+pub use node_record::{FilesystemRecord, MemberList, NodeRecord, merge_revoked_serials};
 pub use raft_log::RaftLog;
 pub use record::ReplicaLog;
 use record::{Record, ReplicaHeader, ReplicaLogs, apply_record, encode_record};
-pub use revocations::merge_revoked_serials;
 use snapshot::SnapshotLayout;
 pub use snapshot::{SnapshotFile, SnapshotWriter};
 pub use tombstones::{Tombstone, Tombstones};
@@ -131,7 +131,7 @@ type Completion = Box<dyn FnOnce(Result<(), StoreError>) + Send>;
 struct StoreState {
     logs: ReplicaLogs,
     mark: LogMark,
-    revoked_serials: BTreeSet<u64>,
+    node_record: Arc<NodeRecord>,
     displayed_plan: Option<PlanSummary>,
     tombstones: Tombstones,
     min_map_term: u64,

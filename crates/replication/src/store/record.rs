@@ -4,6 +4,7 @@
 //! each replica's latest [`Record::Replica`] yields the same state. Relocation relies on it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Buf;
 use openraft::{EntryPayload, LogIdOptionExt};
@@ -13,7 +14,7 @@ use shinglefs_protocol::{GroupId, codec};
 use super::entry_table::{EntryTable, StoredEntry};
 use super::generations::Generations;
 use super::snapshot::SnapshotLayout;
-use super::{PlanSummary, StoreError, Tombstones};
+use super::{NodeRecord, PlanSummary, StoreError, Tombstones};
 use crate::types::{Entry, LogId, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
 /// Everything that is stored about a replica, except its entries.
@@ -36,7 +37,7 @@ pub enum Record {
     /// Drops the entries from this index on.
     Truncate(u64),
     Delete,
-    /// Adds to the node's revoked certificates. Its replica id is `NULL_REPLICA`, which has no log.
+    /// The revoked certificates in logs up to a4452cf6. Its replica id is `NULL_REPLICA`, which has no log.
     RevokedSerials(BTreeSet<u64>),
     /// Replaces the plan of a recovery that an operator has read. Its replica id is the same.
     DisplayedPlan(Option<PlanSummary>),
@@ -46,6 +47,8 @@ pub enum Record {
     MinMapTerm(u64),
     /// Sets whether the replica was divergent in its last comparison.
     Divergence(bool),
+    /// Adds to the node's record. Its replica id is `NULL_REPLICA`.
+    Node(Arc<NodeRecord>),
 }
 
 /// Appends `record` to `batch`, prefixed with its length.
@@ -158,6 +161,7 @@ pub fn apply_record(logs: &mut ReplicaLogs, replica: ReplicaId, record: Record, 
         Record::Divergence(is_divergent) => log.is_divergent = is_divergent,
         Record::Delete
         | Record::RevokedSerials(_)
+        | Record::Node(_)
         | Record::DisplayedPlan(_)
         | Record::MinMapTerm(_)
         | Record::Tombstones(_) => drop(logs.remove(&replica)),

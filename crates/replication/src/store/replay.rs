@@ -4,7 +4,7 @@
 //! because its number is used again. If the run does not reach back to the frame that its last tag
 //! requires, acknowledged records are missing, and every replica on the drive is dropped.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use shinglefs_protocol::ZoneId;
 use shinglefs_zone::{ZoneCondition, ZoneReport, ZonedDevice, list_unlabelled_zones};
@@ -13,13 +13,13 @@ use super::frame::{FrameHeader, FrameKind, FrameReader, Position};
 use super::record::{Record, ReplicaLogs, apply_record, decode_record};
 use super::snapshot::SnapshotFile;
 use super::writer::{LogWriter, LogZone};
-use super::{PlanSummary, Store, StoreError, Tombstones};
+use super::{NodeRecord, PlanSummary, Store, StoreError, Tombstones};
 
 #[derive(Default)]
 struct Replay {
     logs: ReplicaLogs,
-    /// Of every valid batch, also in a corrupt log, because no revocation is ever undone.
-    revoked_serials: BTreeSet<u64>,
+    /// Of every valid batch, also in a corrupt log, because it only grows.
+    node_record: NodeRecord,
     displayed_plan: Option<PlanSummary>,
     tombstones: Tombstones,
     /// Also of a corrupt log, because no restore is ever undone.
@@ -50,7 +50,7 @@ impl Replay {
                 first_sequence: header.sequence,
                 max_sequence: self.max_sequence,
                 min_map_term: self.min_map_term,
-                revoked_serials: std::mem::take(&mut self.revoked_serials),
+                node_record: std::mem::take(&mut self.node_record),
                 ..Self::default()
             };
         }
@@ -76,7 +76,10 @@ impl Replay {
             while !records.is_empty() {
                 let (replica, record) = decode_record(&mut records)?;
                 match &record {
-                    Record::RevokedSerials(serials) => self.revoked_serials.extend(serials),
+                    Record::RevokedSerials(serials) => {
+                        self.node_record.revoked_serials.extend(serials)
+                    }
+                    Record::Node(record) => self.node_record.adopt(record),
                     Record::DisplayedPlan(plan) => self.displayed_plan = plan.clone(),
                     Record::MinMapTerm(term) => self.min_map_term = self.min_map_term.max(*term),
                     Record::Tombstones(tombstones) => self.tombstones.extend(tombstones.clone()),
@@ -145,7 +148,7 @@ pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
         }
         log_reports.insert(zone, report);
     }
-    store.add_revoked_serials(&replay.revoked_serials);
+    store.update_node_record(|record| record.adopt(&replay.node_record));
     store.set_displayed_plan(replay.displayed_plan.take());
     store.raise_min_map_term(replay.min_map_term);
     store.restore_tombstones(std::mem::take(&mut replay.tombstones));

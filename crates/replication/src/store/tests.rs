@@ -6,6 +6,7 @@ use openraft::{EntryPayload, LogIdOptionExt, StorageError};
 use shinglefs_environment::Environment;
 use shinglefs_protocol::BLOCK_SIZE_BYTES;
 use shinglefs_zone::{DeviceGeometry, Emulator, Fault};
+use std::collections::BTreeSet;
 
 use super::*;
 use crate::StateMachine;
@@ -186,19 +187,47 @@ async fn replay_preserves_acknowledged_state_after_crash_at_each_command() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn revoked_serials_survive_reclamation_and_crashes() {
+async fn node_record_survives_reclamation_and_crashes() {
     let drive = create_drive(0);
     let mut opened = open_store(&drive).await;
     create_replicas(&opened.0).await;
     for serial in 1..=3 {
-        opened.0.save_revoked_serial(serial).await.unwrap();
+        let expected = NodeRecord {
+            revoked_serials: (1..=serial).collect(),
+            filesystem: Some(FilesystemRecord {
+                min_terms: [(GroupId::ClusterMap, serial)].into(),
+                ..FilesystemRecord::default()
+            }),
+        };
+        assert!(
+            opened
+                .0
+                .update_node_record(|record| record.adopt(&expected))
+        );
+        opened.0.sync_node_record().await.unwrap();
         // The entries exceed the drive's size.
         append_entries(&opened.0, 200 * serial, &mut 0)
             .await
             .unwrap();
         opened = crash_and_reopen(&drive, opened).await;
-        assert!(opened.0.get_revoked_serials().into_iter().eq(1..=serial));
+        assert_eq!(*opened.0.get_node_record(), expected);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn revocations_of_released_logs_enter_the_node_record() {
+    let drive = create_drive(0);
+    let opened = open_store(&drive).await;
+    let commit = opened.0.commit_update(|state| {
+        state.queue_record(
+            crate::types::NULL_REPLICA,
+            Record::RevokedSerials([7].into()),
+        );
+        Ok(())
+    });
+    commit.await.unwrap();
+    let (store, _writer) = crash_and_reopen(&drive, opened).await;
+    assert_eq!(store.get_node_record().revoked_serials, BTreeSet::from([7]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -240,7 +269,8 @@ async fn corrupt_log_keeps_revocations_and_min_map_term_of_valid_frames() {
     let drive = create_drive(0);
     let opened = open_store(&drive).await;
     opened.0.raise_min_map_term(5);
-    opened.0.save_revoked_serial(7).await.unwrap();
+    (opened.0).update_node_record(|record| record.revoked_serials.extend([7]));
+    opened.0.sync_node_record().await.unwrap();
     let head = opened.0.log_writer.lock().await.head.unwrap();
     for replica in [BUSY_REPLICA, IDLE_REPLICA] {
         let creation = opened.0.create_replica(GroupId::ClusterMap, replica);
@@ -256,7 +286,7 @@ async fn corrupt_log_keeps_revocations_and_min_map_term_of_valid_frames() {
         .unwrap();
     let (store, _writer) = crash_and_reopen(&drive, opened).await;
     assert!(store.list_replicas().is_empty());
-    assert_eq!(store.get_revoked_serials(), BTreeSet::from([7]));
+    assert_eq!(store.get_node_record().revoked_serials, BTreeSet::from([7]));
     assert_eq!(store.get_min_map_term(), 5);
 }
 

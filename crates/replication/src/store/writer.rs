@@ -72,7 +72,6 @@ impl LogWriter {
     /// Returns the size of the zones before the head, and that of all live records.
     fn measure_log(&self, store: &Store, state: &StoreState) -> (u64, u64) {
         const HEADER_ALLOWANCE_BYTES: u64 = 1024;
-        const ENCODED_SERIAL_BYTES: u64 = 9;
         const ENCODED_GROUP_PLAN_BYTES: u64 = 32;
         let live_bytes: u64 = state
             .logs
@@ -93,7 +92,7 @@ impl LogWriter {
             older_bytes,
             live_bytes
                 + HEADER_ALLOWANCE_BYTES * state.tombstones.len() as u64
-                + ENCODED_SERIAL_BYTES * state.revoked_serials.len() as u64
+                + state.node_record.estimate_encoded_bytes()
                 + ENCODED_GROUP_PLAN_BYTES * state.displayed_plan.iter().flatten().count() as u64,
         )
     }
@@ -261,7 +260,7 @@ fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
                 state.queue_record(replica, Record::Divergence(true));
             }
         }
-        state.queue_revoked_serials();
+        state.queue_node_record();
         state.queue_tombstones();
         state.queue_min_map_term();
         if state.displayed_plan.is_some() {

@@ -1,26 +1,44 @@
 """Runs each script in scenarios/ as one test. docs/testing.md describes the markers."""
 
+import itertools
 import re
 import subprocess
 import sys
-import warnings
 from pathlib import Path
 
 import pytest
 
-from harness.scenario import EXIT_CORRECT, EXIT_SKIPPED
+from harness.scenario import EXIT_CORRECT, EXIT_SKIPPED, EXIT_VIOLATION, VIOLATION_PREFIX
 
-SCRIPTS = sorted((Path(__file__).parent / "scenarios").glob("*.py"))
-FAILURE_MARKER = "# Expected: failure"
-INTERMITTENT_FAILURE_MARKER = "# Expected: failure in some runs"
-
-
-def get_marker(script):
-    first_line = script.read_text().partition("\n")[0]
-    return first_line if first_line in (FAILURE_MARKER, INTERMITTENT_FAILURE_MARKER) else None
+DIRECTORY = Path(__file__).parent
+MARKER = re.compile(r"# (?P<kind>Expected|Possible) violation: (?P<pattern>.+)\n")
 
 
-@pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
+def list_scripts():
+    """Return the slow scripts early, so that all of pytest's workers finish together."""
+    scripts = {script.stem: script for script in sorted((DIRECTORY / "scenarios").glob("*.py"))}
+    slow_names = (DIRECTORY / "slow_scenarios.txt").read_text().split()
+    slow_scripts = [scripts.pop(name) for name in slow_names if name in scripts]
+    # Each worker starts with two consecutive tests, of which only one may be slow.
+    pairs = itertools.zip_longest(slow_scripts, scripts.values())
+    return [script for pair in pairs for script in pair if script]
+
+
+def judge_result(source, exit_status, output):
+    """Return "passed", "skipped", "expected failure" or "failed"."""
+    source = source.replace("# Expected: failure in some runs", "# Possible violation: .")
+    source = source.replace("# Expected: failure", "# Expected violation: .")
+    marker = MARKER.match(source)
+    if exit_status == EXIT_SKIPPED:
+        return "skipped"
+    if exit_status == EXIT_CORRECT:
+        return "failed" if marker and marker["kind"] == "Expected" else "passed"
+    violations = re.findall(f"^{VIOLATION_PREFIX}(.*)", output, re.M)
+    is_named = marker and all(re.search(marker["pattern"], text) for text in violations)
+    return "expected failure" if exit_status == EXIT_VIOLATION and is_named else "failed"
+
+
+@pytest.mark.parametrize("script", list_scripts(), ids=lambda script: script.stem)
 def test_scenario(script, tmp_path):
     # A pipe would stay open as long as any descendant of the script exists.
     with (tmp_path / "output").open("w+", errors="replace") as file:
@@ -28,18 +46,35 @@ def test_scenario(script, tmp_path):
         file.seek(0)
         output = file.read().strip()
     print(output)
-    marker, last_line = get_marker(script), output.rpartition("\n")[2][:300]
-    if exit_status == EXIT_SKIPPED:
-        pytest.skip(last_line)
-    if marker and exit_status != EXIT_CORRECT:
-        pytest.xfail(last_line)
-    assert exit_status == EXIT_CORRECT, last_line
-    assert marker != FAILURE_MARKER, "the scenario passes: delete its marker and its known issue"
-    if marker:
-        warnings.warn(f"{script.stem} is expected to fail in some runs, and passed", stacklevel=1)
+    last_line = output.rpartition("\n")[2][:300]
+    match judge_result(script.read_text(), exit_status, output):
+        case "skipped":
+            pytest.skip(last_line)
+        case "expected failure":
+            pytest.xfail(last_line)
+        case "failed" if exit_status == EXIT_CORRECT:
+            pytest.fail("the scenario passes: delete its marker and its known issue")
+        case "failed":
+            pytest.fail(last_line, pytrace=False)
 
 
-def test_known_issues_list_expected_failures():
-    known_issues = (Path(__file__).parents[2] / "docs/known-issues.md").read_text()
-    failing_ids = {script.name.partition("_")[0] for script in SCRIPTS if get_marker(script)}
-    assert failing_ids <= set(re.findall(r"\bK\d+\b", known_issues))
+@pytest.mark.parametrize(
+    ("kind", "exit_status", "output", "expected"),
+    [
+        ("Possible", EXIT_VIOLATION, "violation: 3 stalls", "expected failure"),
+        ("Possible", EXIT_VIOLATION, "violation: wrong bytes", "failed"),
+        ("Possible", EXIT_VIOLATION, "violation: wrong bytes\nviolation: 3 stalls", "failed"),
+        ("Possible", EXIT_VIOLATION + 1, "error: 3 stalls", "failed"),
+        ("Possible", EXIT_CORRECT, "correct", "passed"),
+        ("Expected", EXIT_CORRECT, "correct", "failed"),
+    ],
+)
+def test_marker_accepts_only_named_violation(kind, exit_status, output, expected):
+    assert judge_result(f"# {kind} violation: ^\\d+ stalls$\n", exit_status, output) == expected
+
+
+def test_manual_lists_marked_scenarios():
+    pages = (DIRECTORY.parents[1] / "docs" / name for name in ("known-issues.md", "semantics.md"))
+    listed_ids = {id for page in pages for id in re.findall(r"\bK\d+\b", page.read_text())}
+    marked_scripts = [script for script in list_scripts() if script.read_text().startswith("# ")]
+    assert {script.name.partition("_")[0] for script in marked_scripts} <= listed_ids

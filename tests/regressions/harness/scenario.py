@@ -16,6 +16,7 @@ from harness.network import Network, enter_network_namespace
 
 IS_CONTROL = "--control" in sys.argv
 EXIT_CORRECT, EXIT_VIOLATION, EXIT_ERROR, EXIT_SKIPPED = 0, 10, 11, 12
+VIOLATION_PREFIX = "violation: "
 DEFAULT_FLAGS = {
     "nodes": 12,
     "mounts": 2,
@@ -53,10 +54,12 @@ def report_result(function):
         traceback.print_exc()
         print(f"error: {error!r}", flush=True)
         return EXIT_ERROR
-    if isinstance(violation, list):
-        violation = "; ".join(violation)
-    print(f"violation: {' '.join(violation.split())}" if violation else "correct", flush=True)
-    return EXIT_VIOLATION if violation else EXIT_CORRECT
+    if not violation:
+        print("correct", flush=True)
+        return EXIT_CORRECT
+    for text in violation if isinstance(violation, list) else [violation]:
+        print(VIOLATION_PREFIX + " ".join(text.split()), flush=True)
+    return EXIT_VIOLATION
 
 
 def run_scenario(

@@ -1,0 +1,32 @@
+# A test suite that can fail, in less time
+
+## Markers
+
+62 scenarios were marked as expected failures. Any exit status but 0 satisfied the marker, and 49 of them could also pass, so no result failed them.
+One run of a4452cf6 showed the cost: `K3_two_former_hosts_undo_rename` ended in a `TimeoutError` and counted as its bug.
+
+A marker now names its violation with a regular expression. Each violation is printed on its own line, and all must match.
+A race keeps a marker that also accepts a pass. Repeating such a scenario until the race occurs was rejected: 10 of the 49 did not show theirs in that run, and a repetition has no bound.
+
+## Time
+
+CI took 33 minutes. Each scenario of a4452cf6 was timed once, 20 at a time on 32 cores, beside compilers that raised the load average to 130.
+The CPU time includes the cluster's processes.
+
+| Figure | Value |
+|---|---|
+| Sum of wall times, 506 scenarios | 14,900 s |
+| Sum of CPU times | 11,700 s |
+| The shortest scenario, which is about the start and removal of a cluster | 1.7 s |
+| Scenarios under 6 s; over 70 s | 149; 47 |
+| The longest | 397 s |
+| Scenarios without a marker that failed at that load | 0 |
+
+| Option | Effect by these figures | Decision |
+|---|---|---|
+| One scenario for each core instead of each second core | 15.5 to 7.8 minutes | Done |
+| The slow scenarios first | Removes a tail of up to 6.6 minutes | Done |
+| Share clusters between scenarios without faults | At most 1.7 s each: under 6% of the sum if all could share, or half a minute. Some fill the cluster, set quotas or read its counters, and a shared one would make results depend on their order | Not done |
+| Replace the remaining sleeps by conditions | The CPU time alone needs 6.1 minutes on 32 cores, so all sleeps together cost at most 1.7. Many wait out a timeout to show that nothing happens | Only in scenarios that are changed anyway |
+
+The wrong guess was that starting 509 clusters dominates, and that the scenarios need idle cores.

@@ -106,6 +106,9 @@ pub fn mount(
     client: Client, mount_point: &Path, options: MountOptions, runtime: Handle,
 ) -> io::Result<Mount> {
     let is_root = rustix::process::geteuid().is_root();
+    if is_root {
+        context::host::warn_of_unknown_callers();
+    }
     let mut config = Config::default();
     config.mount_options = vec![
         MountOption::FSName(options.source.clone()),

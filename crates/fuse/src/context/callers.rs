@@ -1,13 +1,13 @@
 //! What `/proc` says about the thread that has sent a request.
 //!
 //! A thread outside the mount's pid namespace is unknown. So is the system call of a thread that the
-//! mount may not trace.
+//! mount may not trace. `None` and errors mean unknown, and a predicate is true only if that is known,
+//! unless its name starts with `may`.
 
 use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::LazyLock;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -15,6 +15,10 @@ use fuser::Request;
 use procfs::FromRead;
 use procfs::process::{MMPermissions, MemoryMaps, Stat, StatFlags, Status};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
+
+use crate::context::host::IS_PROC_USABLE;
 
 /// A request can arrive before its thread has gone to sleep.
 const MAX_YIELD_COUNT: usize = 16;
@@ -35,16 +39,13 @@ const HARMLESS_SIGNALS: [i32; 8] = [
     libc::SIGWINCH,
 ];
 
-/// Whether `/proc` has the ids of this process's pid namespace, as requests do.
-static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
-    let status = Status::from_file("/proc/self/status");
-    status.is_ok_and(|status| status.nspid.is_none_or(|ids| ids.len() == 1))
-});
-
 thread_local! {
     /// The latest caller's `syscall` file, whose open costs more than its read.
     static SYSCALL_FILE: RefCell<Option<(Caller, File)>> = const { RefCell::new(None) };
 }
+
+/// The major and minor number of a file's device, and its inode number.
+pub type FileIdentity = ((u32, u32), u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Caller {
@@ -102,10 +103,20 @@ impl Caller {
         (self.read_status()).is_some_and(|status| status.name == "umount" && status.euid == 0)
     }
 
-    /// Lists the id of the thread's process, and then those of its ancestors.
-    pub fn list_process_ids(self) -> impl Iterator<Item = i32> {
-        let read_parent = |status: &Status| Self::from_thread_id(status.ppid as u32)?.read_status();
-        std::iter::successors(self.read_status(), read_parent).map(|status| status.tgid)
+    /// Lists the id of the thread's process, and then those of its ancestors, up to the first one whose
+    /// status is unknown.
+    pub fn list_process_ids(self) -> Option<Vec<i32>> {
+        let status = self.read_status()?;
+        let read_parent_id = |id: &i32| Some(Self::from_thread_id(*id as u32)?.read_status()?.ppid);
+        let ancestors = std::iter::successors(Some(status.ppid), read_parent_id);
+        let ids = std::iter::once(status.tgid).chain(ancestors);
+        Some(ids.take_while(|id| *id != 0).collect())
+    }
+
+    /// Whether the thread has ended. Unlike `/proc`, `kill` tells that from a hidden one.
+    pub fn has_exited(self) -> bool {
+        let id = Pid::from_raw(self.thread_id as i32);
+        id.is_some_and(|id| test_kill_process(id) == Err(Errno::SRCH))
     }
 
     /// Whether a signal is pending that ends the process. It stays pending during the exit.
@@ -133,14 +144,19 @@ impl Caller {
         Some(stat.utime + stat.stime)
     }
 
-    /// Whether the process has not called `execve`, and so may have its parent's mappings.
-    pub fn is_forked(self) -> bool {
-        (self.read_stat()).is_some_and(|stat| stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0)
+    /// Whether the process may not have called `execve`, and so may have its parent's mappings.
+    pub fn may_be_forked(self) -> bool {
+        (self.read_stat()).is_none_or(|stat| stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0)
+    }
+
+    /// Returns an upper bound on the thread's start, in `CLOCK_BOOTTIME`. It blocks.
+    pub fn read_start_time(self) -> Option<Duration> {
+        let ticks = self.read_stat()?.starttime + 1;
+        Some(Duration::from_secs(ticks) / procfs::ticks_per_second() as u32)
     }
 
     fn read_stat(self) -> Option<Stat> {
-        let bytes =
-            fs::read(format!("/proc/{0}/task/{0}/stat", self.thread_id)).unwrap_or_default();
+        let bytes = fs::read(format!("/proc/{0}/task/{0}/stat", self.thread_id)).ok()?;
         Stat::from_read(String::from_utf8_lossy(&bytes).as_bytes()).ok()
     }
 
@@ -231,15 +247,20 @@ impl Caller {
         (length_bytes == content.len() as isize).then_some(content)
     }
 
-    /// Returns the device and inode number of the thread's `descriptor`, without a request for them.
-    pub fn identify_file(self, descriptor: u32) -> Option<((u32, u32), u64)> {
+    /// Identifies the file of `descriptor` without a request to its filesystem. A descriptor that is not
+    /// open gives [`io::ErrorKind::NotFound`].
+    pub fn query_file(self, descriptor: u32) -> io::Result<FileIdentity> {
         let path = format!("/proc/{}/fd/{descriptor}", self.thread_id);
-        let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
-        Some(((status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
+        let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+        Ok(((status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
     }
 
-    /// Returns the same for each shared mapping that is writable, or that `mprotect` can make so. It blocks.
-    pub fn list_mapped_files(self) -> Option<Vec<((u32, u32), u64)>> {
+    pub fn identify_file(self, descriptor: u32) -> Option<FileIdentity> {
+        self.query_file(descriptor).ok()
+    }
+
+    /// Lists the files of the shared mappings that are writable, or that `mprotect` may make so. It blocks.
+    pub fn list_mapped_files(self) -> Option<Vec<FileIdentity>> {
         let bytes = fs::read(format!("/proc/{}/maps", self.thread_id)).ok()?;
         let mut maps = MemoryMaps::from_read(String::from_utf8_lossy(&bytes).as_bytes())
             .ok()?
@@ -248,8 +269,10 @@ impl Caller {
             let (start, end) = map.address;
             map.perms.contains(MMPermissions::SHARED)
                 && (map.perms.contains(MMPermissions::WRITE)
-                    || self.read_access_mode(&format!("map_files/{start:x}-{end:x}"))
-                        == READ_WRITE_MODE)
+                    || (self
+                        .read_access_mode(&format!("map_files/{start:x}-{end:x}"))
+                        .ok())
+                    .is_none_or(|mode| mode == READ_WRITE_MODE))
         });
         Some(Vec::from_iter(maps.iter().map(|map| {
             ((map.dev.0 as u32, map.dev.1 as u32), map.inode)
@@ -257,15 +280,17 @@ impl Caller {
     }
 
     /// Returns the bits of [`READ_WRITE_MODE`] with which the file of the link `name` was opened.
-    pub fn read_access_mode(self, name: &str) -> u32 {
-        let status = rustix::fs::lstat(format!("/proc/{}/{name}", self.thread_id));
-        status.map_or(0, |status| status.st_mode & READ_WRITE_MODE)
+    pub fn read_access_mode(self, name: &str) -> io::Result<u32> {
+        let status = rustix::fs::lstat(format!("/proc/{}/{name}", self.thread_id))?;
+        Ok(status.st_mode & READ_WRITE_MODE)
     }
 
-    pub fn list_descriptors(self) -> impl Iterator<Item = u32> {
-        let entries = fs::read_dir(format!("/proc/{}/fd", self.thread_id));
-        (entries.into_iter().flatten())
-            .map_while(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+    pub fn list_descriptors(self) -> io::Result<Vec<u32>> {
+        let parse_entry = |entry: io::Result<fs::DirEntry>| {
+            (entry?.file_name().to_string_lossy().parse()).map_err(io::Error::other)
+        };
+        let entries = fs::read_dir(format!("/proc/{}/fd", self.thread_id))?;
+        entries.map(parse_entry).collect()
     }
 
     /// Returns the locks and leases of `descriptor`, in the format of `/proc/locks`.
@@ -280,7 +305,7 @@ impl Caller {
     }
 
     /// Whether the kernel may shorten the thread's writes at an `RLIMIT_FSIZE` below `size_bytes`.
-    pub fn has_size_limit_below(self, size_bytes: u64) -> bool {
+    pub fn may_have_size_limit_below(self, size_bytes: u64) -> bool {
         let limits = procfs::process::Limits::from_file(format!("/proc/{}/limits", self.thread_id));
         limits.ok().is_none_or(|limits| {
             matches!(limits.max_file_size.soft_limit, procfs::process::LimitValue::Value(limit) if limit < size_bytes)

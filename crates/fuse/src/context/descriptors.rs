@@ -17,7 +17,7 @@ use crate::convert::RequestResult;
 use crate::kernel::loopback::LoopbackCall;
 use crate::kernel::notify::run_kernel_call;
 
-/// Returns `None` unless `call` is an `fstat` through a handle of the file.
+/// Returns `None` unless `call` is an `fstat` through a handle of the file. Fails if that is unknown.
 pub async fn find_fstat_handle(
     cache: Arc<PageCache>, call: SystemCall,
 ) -> RequestResult<Option<FileHandle>> {
@@ -34,13 +34,18 @@ pub async fn find_fstat_handle(
             result => Ok(result?.map(|lock| FileHandle(lock.start))),
         }
     };
-    run_kernel_call(
-        move || match call.is_fstat() && cache.has_descriptor(thread, descriptor) {
+    run_kernel_call(move || {
+        // A negative descriptor stands for the working directory.
+        if !call.is_fstat() || (descriptor as i32) < 0 {
+            return Ok(None);
+        }
+        let (device, inode_number) = thread.query_file(descriptor)?;
+        match cache.has_identity(device, inode_number) {
             true => (cache.kernel.loopback)
                 .run_isolated_call(Some(LoopbackCall::default()), query_handle),
             false => Ok(None),
-        },
-    )
+        }
+    })
     .await
 }
 

@@ -2,11 +2,13 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_protocol::InodeId;
 
+use crate::context::RequestContext;
 use crate::context::callers::{Caller, READ_WRITE_MODE};
 use crate::expiring_map::ExpiringMap;
 use crate::kernel::notify::run_kernel_call;
@@ -18,14 +20,32 @@ const SCAN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The id of a process, and then those of its ancestors.
 pub type ProcessIds = Arc<[i32]>;
-/// The ids of inodes.
-pub type InheritedFiles = Arc<BTreeSet<u64>>;
+
+/// A process, as far as the mount can identify it.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Process {
+    pub uid: u32,
+    /// `None` stands for all unknown processes of the user.
+    pub ids: Option<ProcessIds>,
+}
+
+/// The files of which a process has a handle that neither it nor an ancestor has opened.
+#[derive(Clone)]
+pub enum InheritedFiles {
+    /// By inode id.
+    Known(Arc<BTreeSet<u64>>),
+    /// The descriptors cannot be read.
+    Unknown {
+        /// That of the process, in `CLOCK_BOOTTIME`.
+        start_time: Option<Duration>,
+    },
+}
 
 /// The files to which a process can store without a request.
 pub enum MappableFiles {
     /// By the kernel's inode number.
     Known(BTreeSet<u64>),
-    /// The scan has timed out.
+    /// The descriptors or mappings cannot be read.
     Unknown,
 }
 
@@ -49,76 +69,126 @@ pub struct Processes {
     inherited_files: ExpiringMap<ProcessIds, InheritedFiles>,
 }
 
-/// Lists the ancestors in `process_ids` that no `execve` separates from its first process.
+/// Lists the ancestors in `process_ids` that no `execve` is known to separate from its first process.
 pub fn list_fork_parents(process_ids: &[i32]) -> Vec<i32> {
-    let is_forked = |id: i32| Caller::from_thread_id(id as u32).is_some_and(Caller::is_forked);
+    let may_be_forked =
+        |id: i32| Caller::from_thread_id(id as u32).is_none_or(Caller::may_be_forked);
     (process_ids.windows(2))
-        .map_while(|pair| is_forked(pair[0]).then_some(pair[1]))
+        .map_while(|pair| may_be_forked(pair[0]).then_some(pair[1]))
         .collect()
 }
 
-/// Orders the open file descriptions of two descriptors. Without `kcmp`, all are equal.
-fn compare_descriptions(process_id: i32, first: u32, second: u32) -> Ordering {
+/// Orders the open file descriptions of two descriptors. If `kcmp` fails, they differ.
+fn compare_descriptions(thread_id: i32, first: u32, second: u32) -> Ordering {
     const KCMP_FILE: libc::c_int = 0;
     let [first, second] = [first, second].map(libc::c_ulong::from);
     // SAFETY: the call takes no pointer.
     match unsafe {
         libc::syscall(
             libc::SYS_kcmp,
-            process_id,
-            process_id,
+            thread_id,
+            thread_id,
             KCMP_FILE,
             first,
             second,
         )
     } {
-        1 => Ordering::Less,
+        0 => Ordering::Equal,
         2 => Ordering::Greater,
-        _ => Ordering::Equal,
+        _ => Ordering::Less,
     }
+}
+
+/// An open descriptor of a file in the mount, other than with `O_PATH`.
+struct Descriptor {
+    number: u32,
+    inode_number: u64,
+    is_mappable: bool,
+}
+
+/// Runs `scan` on a thread of a process, whose id it also gets. A process that has exited has the default
+/// result. It blocks.
+fn scan_process<T: Default>(process_id: i32, scan: impl Fn(Caller, i32) -> Option<T>) -> Option<T> {
+    let leader = Caller::from_thread_id(process_id as u32)?;
+    // A thread that has ended shows no descriptor and no mapping, although others may keep those.
+    let is_alive = |thread: Caller| Some(thread.read_status()?.vmsize.is_some());
+    let scan_thread = |id: i32| {
+        let thread = Caller::from_thread_id(id as u32)?;
+        scan(thread, id).filter(|_| is_alive(thread) == Some(true))
+    };
+    scan_thread(process_id).or_else(|| match leader.read_status() {
+        Some(status) if status.vmsize.is_some() => None,
+        Some(status) if status.threads == 1 => Some(T::default()),
+        Some(_) => {
+            let threads = procfs::process::Process::new(process_id)
+                .ok()?
+                .tasks()
+                .ok()?;
+            threads.flatten().find_map(|thread| scan_thread(thread.tid))
+        }
+        None => leader.has_exited().then(T::default),
+    })
+}
+
+fn list_descriptors(thread: Caller, device: (u32, u32)) -> Option<Vec<Descriptor>> {
+    let inspect_descriptor = |number: u32| -> io::Result<_> {
+        let (file_device, inode_number) = thread.query_file(number)?;
+        if file_device != device {
+            return Ok(None);
+        }
+        let mode = thread.read_access_mode(&format!("fd/{number}"))?;
+        Ok((mode != 0).then_some(Descriptor {
+            number,
+            inode_number,
+            is_mappable: mode == READ_WRITE_MODE,
+        }))
+    };
+    let mut descriptors = Vec::new();
+    for number in thread.list_descriptors().ok()? {
+        match inspect_descriptor(number) {
+            // It has been closed since the listing.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => descriptors.extend(result.ok()?),
+        }
+    }
+    Some(descriptors)
 }
 
 /// Counts the handles of a process by the inode number of their file on `device`. It blocks.
 fn count_handles(process_id: i32, device: (u32, u32)) -> Option<BTreeMap<u64, usize>> {
-    let process = Caller::from_thread_id(process_id as u32)?;
-    let mut descriptors = BTreeMap::<u64, Vec<u32>>::new();
-    for descriptor in process.list_descriptors() {
-        if let Some((file_device, inode_number)) = process.identify_file(descriptor)
-            && file_device == device
-            && process.read_access_mode(&format!("fd/{descriptor}")) != 0
+    scan_process(process_id, |thread, thread_id| {
+        let mut numbers = BTreeMap::<u64, Vec<u32>>::new();
+        for Descriptor {
+            number,
+            inode_number,
+            ..
+        } in list_descriptors(thread, device)?
         {
-            let distinct = descriptors.entry(inode_number).or_default();
-            let compare = |other: &u32| compare_descriptions(process_id, *other, descriptor);
+            let distinct = numbers.entry(inode_number).or_default();
+            let compare = |other: &u32| compare_descriptions(thread_id, *other, number);
             if let Err(index) = distinct.binary_search_by(compare) {
-                distinct.insert(index, descriptor);
+                distinct.insert(index, number);
             }
         }
-    }
-    Some(
-        descriptors
-            .iter()
-            .map(|(number, list)| (*number, list.len()))
+        Some(
+            (numbers
+                .iter()
+                .map(|(inode_number, list)| (*inode_number, list.len())))
             .collect(),
-    )
+        )
+    })
 }
 
 /// Lists the inode numbers of a process's `O_RDWR` descriptors and shared mappings on `device`. It blocks.
-fn scan_mappable_files(process_id: i32, device: (u32, u32)) -> BTreeSet<u64> {
-    let Some(process) = Caller::from_thread_id(process_id as u32) else {
-        return BTreeSet::new();
-    };
-    // Descriptors come first, because another thread can map one and close it.
-    let mut files = Vec::from_iter(
-        (process.list_descriptors())
-            .filter(|descriptor| {
-                process.read_access_mode(&format!("fd/{descriptor}")) == READ_WRITE_MODE
-            })
-            .filter_map(|descriptor| process.identify_file(descriptor)),
-    );
-    files.extend(process.list_mapped_files().unwrap_or_default());
-    (files.into_iter())
-        .filter_map(|(file_device, number)| (file_device == device).then_some(number))
-        .collect()
+fn scan_mappable_files(process_id: i32, device: (u32, u32)) -> Option<BTreeSet<u64>> {
+    scan_process(process_id, |thread, _| {
+        // Descriptors come first, because another thread can map one and close it.
+        let opened = (list_descriptors(thread, device)?.into_iter())
+            .filter_map(|descriptor| descriptor.is_mappable.then_some(descriptor.inode_number));
+        let mapped = (thread.list_mapped_files()?.into_iter())
+            .filter_map(|(file_device, number)| (file_device == device).then_some(number));
+        Some(opened.chain(mapped).collect())
+    })
 }
 
 impl Processes {
@@ -130,19 +200,25 @@ impl Processes {
         }
     }
 
-    pub fn list_process_ids(&self, thread: Caller) -> ProcessIds {
-        self.process_ids.get(&thread).unwrap_or_else(|| {
-            let process_ids = ProcessIds::from_iter(thread.list_process_ids());
-            self.process_ids.insert(thread, process_ids.clone());
-            process_ids
-        })
+    pub fn identify_process(&self, context: RequestContext) -> Process {
+        let list_ids = |thread: Caller| {
+            self.process_ids.get(&thread).or_else(|| {
+                let process_ids = ProcessIds::from(thread.list_process_ids()?);
+                self.process_ids.insert(thread, process_ids.clone());
+                Some(process_ids)
+            })
+        };
+        Process {
+            uid: context.uid,
+            ids: context.caller.and_then(list_ids),
+        }
     }
 
     pub async fn list_mappable_files(&self, process_id: i32) -> MappableFiles {
         let device = self.device;
         let scan = run_kernel_call(move || Ok(scan_mappable_files(process_id, device)));
         match tokio::time::timeout(SCAN_TIMEOUT, scan).await {
-            Ok(Ok(numbers)) => MappableFiles::Known(numbers),
+            Ok(Ok(Some(numbers))) => MappableFiles::Known(numbers),
             _ => MappableFiles::Unknown,
         }
     }
@@ -161,25 +237,38 @@ impl Processes {
             return inodes;
         }
         let (process_id, device) = (process_ids[0], self.device);
-        let scan = run_kernel_call(move || Ok(count_handles(process_id, device)));
-        let Ok(Ok(Some(counts))) = tokio::time::timeout(SCAN_TIMEOUT, scan).await else {
-            return InheritedFiles::default();
-        };
-        let mut remaining_counts = BTreeMap::new();
-        for open in (files.files.read().values()).take_while(|_| !counts.is_empty()) {
-            let inode = open.cache.inode;
-            // The kernel has the inode id as the number after a `LOOKUP`.
-            if let Some(count) = counts.get(&inode.to_number()).or(counts.get(&inode.0)) {
-                let is_own =
-                    (open.opener_process_id.get()).is_some_and(|id| process_ids.contains(id));
-                let count = remaining_counts.entry(inode.0).or_insert(*count);
-                *count = count.saturating_sub(is_own.into());
+        let scan = run_kernel_call(move || {
+            let read_start_time = || Caller::from_thread_id(process_id as u32)?.read_start_time();
+            Ok(count_handles(process_id, device).ok_or_else(read_start_time))
+        });
+        let inodes = match tokio::time::timeout(SCAN_TIMEOUT, scan).await {
+            Ok(Ok(Ok(counts))) => {
+                InheritedFiles::Known(subtract_own_handles(&counts, process_ids, files).into())
             }
-        }
-        remaining_counts.retain(|_, count| *count > 0);
-        let inodes = InheritedFiles::new(remaining_counts.into_keys().collect());
+            Ok(Ok(Err(start_time))) => InheritedFiles::Unknown { start_time },
+            // A later scan may succeed.
+            _ => return InheritedFiles::Unknown { start_time: None },
+        };
         self.inherited_files
             .insert(process_ids.into(), inodes.clone());
         inodes
     }
+}
+
+/// Returns the ids of the inodes that have more handles in `counts` than `process_ids` have opened.
+fn subtract_own_handles(
+    counts: &BTreeMap<u64, usize>, process_ids: &[i32], files: &FileHandles,
+) -> BTreeSet<u64> {
+    let mut remaining_counts = BTreeMap::new();
+    for open in (files.files.read().values()).take_while(|_| !counts.is_empty()) {
+        let inode = open.cache.inode;
+        // The kernel has the inode id as the number after a `LOOKUP`.
+        if let Some(count) = counts.get(&inode.to_number()).or(counts.get(&inode.0)) {
+            let is_own = (open.opener_process_id.get()).is_some_and(|id| process_ids.contains(id));
+            let count = remaining_counts.entry(inode.0).or_insert(*count);
+            *count = count.saturating_sub(is_own.into());
+        }
+    }
+    remaining_counts.retain(|_, count| *count > 0);
+    remaining_counts.into_keys().collect()
 }

@@ -110,7 +110,7 @@ impl WriteCall {
         if !(data.len() + 1..=MAX_RECORD_BYTES).contains(&length_bytes)
             || self
                 .caller
-                .has_size_limit_below(offset + length_bytes as u64)
+                .may_have_size_limit_below(offset + length_bytes as u64)
         {
             return Err(length_bytes);
         }

@@ -7,6 +7,7 @@ use procfs::{FromBufRead, LockKind, LockType, Locks};
 
 use crate::cache::pages::PageCache;
 use crate::context::callers::Caller;
+use crate::context::host::read_lock_table;
 
 /// Bounds the search in one process.
 const MAX_DESCRIPTOR_COUNT: usize = 256;
@@ -43,11 +44,7 @@ impl PageCache {
     pub fn has_write_lease(&self) -> bool {
         let openers = self.openers.0.lock().clone();
         // The host's table takes tens of milliseconds to read.
-        let read_host_table = || {
-            openers
-                .first()
-                .and_then(|_| std::fs::read_to_string("/proc/locks").ok())
-        };
+        let read_host_table = || openers.first().and_then(|_| read_lock_table());
         let table = openers
             .iter()
             .find_map(|opener| self.read_locks(*opener))
@@ -68,6 +65,8 @@ impl PageCache {
         let descriptor = (descriptor.filter(is_match)).or_else(|| {
             thread
                 .list_descriptors()
+                .ok()?
+                .into_iter()
                 .take(MAX_DESCRIPTOR_COUNT)
                 .find(is_match)
         })?;

@@ -7,6 +7,7 @@ use shinglefs_client::Client;
 use tokio::runtime::Handle;
 
 use crate::MountOptions;
+use crate::context::RequestContext;
 use crate::inodes::table::Nodes;
 use crate::kernel::node_calls::NodeCalls;
 use crate::kernel::notify::Kernel;
@@ -16,7 +17,7 @@ use crate::requests::directories::DirectoryHandles;
 use crate::requests::dispatch::Dispatcher;
 use crate::requests::entries::Entries;
 use crate::requests::files::FileHandles;
-use crate::requests::lock_holders::{Fence, LockHolders, Sender};
+use crate::requests::lock_holders::{Fence, LockHolders};
 use crate::requests::permissions::PermissionChecker;
 use crate::requests::renames::Publisher;
 use crate::requests::write::FileWriter;
@@ -97,14 +98,14 @@ impl Services {
         }
     }
 
-    pub fn record_opener(&self, handle: FileHandle, sender: Sender) {
+    pub fn record_opener(&self, handle: FileHandle, sender: RequestContext) {
         self.files.record_opener(handle, sender.caller);
         if let Some(open) = self.files.find_file(handle) {
             self.lock_holders.record_opener(&open, sender);
         }
     }
 
-    pub fn create_fence(&self, sender: Option<Sender>) -> Fence<'_> {
+    pub fn create_fence(&self, sender: Option<RequestContext>) -> Fence<'_> {
         Fence {
             holders: &self.lock_holders,
             files: &self.files,

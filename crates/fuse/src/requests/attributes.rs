@@ -10,10 +10,10 @@ use shinglefs_protocol::{Error, FileError};
 
 use crate::cache::pages::WHOLE_FILE;
 use crate::cache::size::InodeLock;
+use crate::context::RequestContext;
 use crate::context::callers::Caller;
 use crate::convert::RequestResult;
 use crate::inodes::table::Nodes;
-use crate::requests::credentials::Requester;
 use crate::requests::privileges::{SETGID, UnprivilegedCaller};
 
 /// How long `umount` waits for the current attributes of the mount point.
@@ -25,7 +25,7 @@ pub struct AttributeChange {
     pub values: SetAttr,
     pub is_privilege_cleared: bool,
     pub has_handle: bool,
-    pub requester: Requester,
+    pub requester: RequestContext,
     pub caller: Option<UnprivilegedCaller>,
 }
 

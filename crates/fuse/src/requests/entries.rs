@@ -12,6 +12,7 @@ use shinglefs_protocol::{Error, FileError, InodeId};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cache::size::InodeLock;
+use crate::context::RequestContext;
 use crate::convert::{RequestResult, to_entry_error};
 use crate::expiring_map::ExpiringMap;
 use crate::inodes::aliases::Location;
@@ -20,7 +21,6 @@ use crate::inodes::moved_directories::MovedDirectories;
 use crate::inodes::recent_lookups::{RecentLookups, RenameDetector, UNKNOWN_THREAD_ID};
 use crate::inodes::table::{LocationHash, Nodes};
 use crate::kernel::node_calls::{CALL_TIMEOUT, LOCK_TIMEOUT, LONG_LOCK_TIMEOUT};
-use crate::requests::credentials::Requester;
 use crate::requests::permissions::PermissionChecker;
 
 /// If the mount stalls for longer, its session ends and holds no file.
@@ -187,7 +187,7 @@ impl Entries {
     }
 
     pub async fn remove_entry(
-        &self, requester: Requester, location: Location, is_directory: bool,
+        &self, requester: RequestContext, location: Location, is_directory: bool,
     ) -> RequestResult<()> {
         let send_removal = |expected_entries| {
             let (parent, name) = (self.nodes.get_inode(location.0), location.1.clone());

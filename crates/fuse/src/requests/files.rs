@@ -15,17 +15,18 @@ use shinglefs_protocol::{Error, FileError, InodeId};
 
 use crate::cache::pages::PageCache;
 use crate::cache::state::HandleMode;
+use crate::context::RequestContext;
 use crate::context::callers::{Caller, SLEEP_TIMEOUT};
 use crate::context::descriptors::find_fstat_handle;
+use crate::context::host::read_protection_level;
 use crate::convert::{RequestResult, has_flag, to_entry_error};
 use crate::inodes::aliases::Location;
 use crate::inodes::table::Nodes;
 use crate::mount::capabilities::KernelFeatures;
 use crate::requests::attributes::InodeAttributes;
-use crate::requests::credentials::Requester;
 use crate::requests::entries::Entries;
 use crate::requests::open_file::OpenFile;
-use crate::requests::permissions::{find_protection_level, read_protection_level};
+use crate::requests::permissions::find_protection_level;
 use crate::requests::privileges::UnprivilegedCaller;
 
 /// The `GETATTR` of a call with a path follows its `LOOKUP` within this time.
@@ -34,14 +35,14 @@ const MAX_PATH_QUERY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub struct OpenRequest {
     flags: OpenFlags,
-    requester: Requester,
+    requester: RequestContext,
     caller: Option<UnprivilegedCaller>,
     time: Instant,
 }
 
 impl OpenRequest {
     pub fn new(request: &Request, owner: Owner, flags: OpenFlags, is_unprivileged: bool) -> Self {
-        let mut requester = Requester::from_request(request);
+        let mut requester = RequestContext::from_request(request);
         requester.supplementary_gid = owner.supplementary_gid;
         Self {
             flags,
@@ -231,7 +232,7 @@ impl FileHandles {
     /// Whether `fs.protected_regular` forbids `requester` to open `file` in `parent` with `O_CREAT`.
     /// Returns `None` if that depends on a setting that the mount cannot read.
     fn is_protected(
-        &self, parent: INodeNo, file: &Attributes, requester: Requester,
+        &self, parent: INodeNo, file: &Attributes, requester: RequestContext,
     ) -> Option<bool> {
         let min_level = (self.nodes.access_permissions(parent, |state| state.latest))
             .filter(|_| file.kind == FileKind::Regular)

@@ -24,6 +24,7 @@ use shinglefs_protocol::activity::Operation;
 use shinglefs_protocol::file::{Attributes, CLUSTER_XATTR, FileLock, RenameMode};
 
 use crate::cache::size::InodeLock;
+use crate::context::RequestContext;
 use crate::context::callers::Caller;
 use crate::context::descriptors::send_handle;
 use crate::convert::{
@@ -37,12 +38,10 @@ use crate::mount::capabilities::{KernelFeatures, request_capabilities};
 use crate::mount::services::Services;
 use crate::requests::accounting::Call;
 use crate::requests::attributes::AttributeChange;
-use crate::requests::credentials::Requester;
 use crate::requests::dispatch::RequestKind::{Commit, Mutation, Repeatable, Write};
 use crate::requests::dispatch::poll_or_spawn;
 use crate::requests::entries::NewContent;
 use crate::requests::files::{OpenRequest, get_required_access};
-use crate::requests::lock_holders::Sender;
 use crate::requests::locks::{create_flock, create_range_lock, send_conflict, set_lock};
 use crate::requests::privileges::{SETGID, SETUID, UnprivilegedCaller};
 use crate::requests::replies::{
@@ -69,7 +68,8 @@ macro_rules! dispatch {
     (($self:ident, $request:ident, $kind:expr, $node:expr, $reply:ident), $call:expr, |$services:ident| $operation:expr, $respond:expr, $count_bytes:expr) => {{
         let $services = $self.get_services().clone();
         let (entries, call) = ($services.entries.clone(), $call);
-        let (requester, fence_services) = (Sender::from_request($request), $services.clone());
+        let (requester, fence_services) =
+            (RequestContext::from_request($request), $services.clone());
         $self.get_services().dispatcher.run_request(
             requester.caller,
             $kind,
@@ -153,7 +153,10 @@ impl FuseFilesystem {
         &self, request: &Request, parent: INodeNo, name: &OsStr, is_directory: bool,
         reply: ReplyEmpty,
     ) {
-        let (requester, location) = (Requester::from_request(request), (parent, to_bytes(name)));
+        let (requester, location) = (
+            RequestContext::from_request(request),
+            (parent, to_bytes(name)),
+        );
         dispatch!(
             (self, request, Mutation, parent, reply),
             Call::start(request, Operation::Remove),
@@ -173,7 +176,7 @@ impl FuseFilesystem {
             return Ok(());
         }
         (self.get_services().permissions).check_access(
-            Requester::from_request(request),
+            RequestContext::from_request(request),
             node,
             access,
         )
@@ -202,7 +205,7 @@ impl FuseFilesystem {
         is_blocking: bool, reply: ReplyEmpty,
     ) {
         let (open, id) = (find_file!(self, handle, reply), request.request_id());
-        let holder = Sender::from_request(request);
+        let holder = RequestContext::from_request(request);
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Lock),
@@ -369,7 +372,7 @@ impl Filesystem for FuseFilesystem {
             .size
             .and(handle)
             .and_then(|handle| self.get_services().files.find_file(handle));
-        let requester = Requester::from_request(request);
+        let requester = RequestContext::from_request(request);
         // A change of owner has the flag whatever its caller's capabilities are.
         let is_unprivileged = is_privilege_cleared
             && (values.size.is_some() || !requester.has_global_capability(CapabilitySet::FSETID));
@@ -472,7 +475,7 @@ impl Filesystem for FuseFilesystem {
         };
         let source = (source_parent, to_bytes(source_name));
         let target = (target_parent, to_bytes(target_name));
-        let requester = Requester::from_request(request);
+        let requester = RequestContext::from_request(request);
         dispatch!(
             (self, request, Mutation, source_parent, reply),
             Call::start(request, Operation::Rename),
@@ -501,8 +504,7 @@ impl Filesystem for FuseFilesystem {
         if let Some(call) = self.get_services().kernel.loopback.find_call(request) {
             return call.answer_open(reply);
         }
-        let requester = Requester::from_request(request);
-        let sender = Sender::from_request(request);
+        let requester = RequestContext::from_request(request);
         let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         dispatch!(
             (self, request, Repeatable, node, reply),
@@ -513,7 +515,7 @@ impl Filesystem for FuseFilesystem {
                     .check_access(requester, node, get_required_access(flags))?;
                 services.entries.prepare_open(node).await;
                 let handle = services.files.open_file(InodeId(node.0), flags).await?;
-                services.record_opener(handle.0, sender);
+                services.record_opener(handle.0, requester);
                 handle
             },
             respond
@@ -532,7 +534,7 @@ impl Filesystem for FuseFilesystem {
             owner,
         );
         let open = OpenRequest::new(request, owner, flags, is_unprivileged);
-        let sender = Sender::from_request(request);
+        let sender = RequestContext::from_request(request);
         dispatch!(
             (self, request, Mutation, parent, reply),
             Call::start(request, Operation::Create),
@@ -557,7 +559,7 @@ impl Filesystem for FuseFilesystem {
             owner,
         );
         let open = OpenRequest::new(request, owner, flags, false);
-        let sender = Sender::from_request(request);
+        let sender = RequestContext::from_request(request);
         // The kernel decrements the link count of this reply.
         let respond = |reply, (attributes, handle)| {
             send_created_file(
@@ -599,7 +601,8 @@ impl Filesystem for FuseFilesystem {
             offset..offset + u64::from(length_bytes),
         );
         if owner.is_none() {
-            (self.get_services().lock_holders).add_mapper(&open, Sender::from_request(request));
+            (self.get_services().lock_holders)
+                .add_mapper(&open, RequestContext::from_request(request));
         }
         dispatch!(
             (self, request, Repeatable, node, reply),
@@ -661,7 +664,7 @@ impl Filesystem for FuseFilesystem {
             self.record_inode_lock(node);
         }
         let is_unprivileged = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
-        let requester = Sender::from_request(request);
+        let requester = RequestContext::from_request(request);
         let locks = (self.get_services().lock_holders).try_require_locks(&open, requester);
         let write = WriteRequest {
             thread: requester.caller,
@@ -870,7 +873,7 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn listxattr(&self, request: &Request, node: INodeNo, capacity_bytes: u32, reply: ReplyXattr) {
-        let requester = Requester::from_request(request);
+        let requester = RequestContext::from_request(request);
         let respond = move |reply, names| send_xattr(reply, names, capacity_bytes);
         dispatch!(
             (self, request, Repeatable, node, reply),
@@ -927,7 +930,7 @@ impl Filesystem for FuseFilesystem {
         self.record_inode_lock(node);
         // This request has no flag for the caller's capability.
         let is_unprivileged = open.cache.state.lock().is_privilege_removal_announced
-            || !Requester::from_request(request).has_global_capability(CapabilitySet::FSETID);
+            || !RequestContext::from_request(request).has_global_capability(CapabilitySet::FSETID);
         let caller = UnprivilegedCaller::from_request(request, is_unprivileged);
         dispatch!(
             (self, request, Mutation, node, reply),

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use fuser::Request;
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use shinglefs_client::{Client, ExclusiveLock, LockRequirement};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{FileLock, LockMode};
@@ -21,10 +21,9 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cache::unconfirmed_pages::drop_unconfirmed_pages;
+use crate::context::RequestContext;
 use crate::context::callers::Caller;
-use crate::context::processes::{
-    CACHE_TTL, InheritedFiles, ProcessIds, Processes, list_fork_parents,
-};
+use crate::context::processes::{CACHE_TTL, InheritedFiles, Process, Processes, list_fork_parents};
 use crate::convert::RequestResult;
 use crate::expiring_map::ExpiringMap;
 use crate::requests::files::FileHandles;
@@ -35,30 +34,6 @@ const CONFIRMATION_TTL: Duration = Duration::from_millis(2);
 /// The kernel reports the last close of a file only after `close` has returned.
 const RELEASE_GRACE_PERIOD: Duration = Duration::from_millis(50);
 const MAX_MAPPER_COUNT: usize = 64;
-
-/// The sender of a request.
-#[derive(Clone, Copy)]
-pub struct Sender {
-    pub caller: Option<Caller>,
-    uid: Option<u32>,
-}
-
-impl Sender {
-    pub fn from_request(request: &Request) -> Self {
-        Self {
-            caller: Caller::from_request(request),
-            uid: request.uid(),
-        }
-    }
-}
-
-/// A process, as far as the mount can identify it.
-#[derive(Clone, PartialEq, Eq)]
-enum Process {
-    Known(ProcessIds),
-    /// It stands for all unknown processes of this user.
-    Unknown(Option<u32>),
-}
 
 /// Mappable handles, each with its inode.
 type HandleSet = BTreeSet<(InodeId, u64)>;
@@ -71,8 +46,12 @@ struct Holder {
     /// The processes that have opened the handle or taken the lock. Their descendants count as holders
     /// too, as do those of a process that has inherited a descriptor of the file.
     process_ids: BTreeSet<i32>,
-    /// The users of such processes that are unknown.
-    uids: BTreeSet<Option<u32>>,
+    /// Whether one of those is unknown.
+    has_unknown_process: bool,
+    /// The users that have taken the lock.
+    uids: BTreeSet<u32>,
+    /// That of the handle, in `CLOCK_BOOTTIME`.
+    open_time: Duration,
     /// The processes whose mappings one that has taken the lock may have inherited.
     fork_parent_ids: BTreeSet<i32>,
     /// The handles that any of `process_ids` may have inherited.
@@ -104,7 +83,7 @@ fn is_valid(lock: &ExclusiveLock) -> bool {
 
 impl Holder {
     fn may_share_mappings(&self, process: &Process) -> bool {
-        matches!(process, Process::Known(ids) if ids.first().is_some_and(|id| self.fork_parent_ids.contains(id)))
+        (process.ids.as_ref()).is_some_and(|ids| self.fork_parent_ids.contains(&ids[0]))
     }
 
     fn may_map_file(&self, inode: InodeId, state: &State) -> bool {
@@ -112,12 +91,35 @@ impl Holder {
         !self.lock.is_released() && handles.any(|key| state.mappers.contains_key(key))
     }
 
-    fn is_related_to(&self, process: &Process) -> bool {
-        match process {
-            Process::Known(ids) => ids.iter().any(|id| self.process_ids.contains(id)),
-            Process::Unknown(uid) => self.uids.contains(uid),
-        }
+    /// Whether a process of `uid` may be one that has taken the lock, or descend from it. A process can
+    /// change to or from root.
+    fn may_have_user(&self, uid: u32) -> bool {
+        uid == 0 || self.uids.contains(&0) || self.uids.contains(&uid)
     }
+
+    fn is_related_to(&self, process: &Process) -> bool {
+        let is_listed = |id| self.process_ids.contains(id);
+        (process.ids.as_ref()).is_some_and(|ids| ids.iter().any(is_listed))
+            || (self.has_unknown_process || process.ids.is_none())
+                && self.may_have_user(process.uid)
+    }
+
+    /// `inherited_files` has those of `process`, and then those of its ancestors.
+    fn may_be_inherited_by(&self, process: &Process, inherited_files: &[InheritedFiles]) -> bool {
+        (inherited_files.iter().enumerate()).any(|(index, files)| match files {
+            InheritedFiles::Known(inodes) => inodes.contains(&self.inode.0),
+            // An ancestor from before the handle, such as `sshd`, has not inherited it.
+            InheritedFiles::Unknown { start_time } => {
+                self.may_have_user(process.uid)
+                    && (index == 0 || start_time.is_none_or(|time| time >= self.open_time))
+            }
+        })
+    }
+}
+
+fn compute_open_time(open: &OpenFile) -> Duration {
+    let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
+    now.saturating_sub(open.open_time.elapsed())
 }
 
 impl LockHolders {
@@ -133,11 +135,15 @@ impl LockHolders {
     /// Call it before `sender` sets `request` through `open`, and pass the result to [`Self::add_lock`].
     /// A store to a cached page needs no request, so only a scan finds an inherited mapping.
     pub async fn list_inherited_handles(
-        &self, open: &OpenFile, sender: Sender, request: &FileLock,
+        &self, open: &OpenFile, sender: RequestContext, request: &FileLock,
     ) -> HandleSet {
         let mut handles = HandleSet::new();
         if request.mode == LockMode::Exclusive {
-            let ids = self.list_process_ids(sender);
+            let ids = self
+                .processes
+                .identify_process(sender)
+                .ids
+                .unwrap_or_default();
             for id in [ids.first(), open.opener_process_id.get()]
                 .into_iter()
                 .flatten()
@@ -153,7 +159,7 @@ impl LockHolders {
         if let Some(handles) = self.inherited_handles.get(&process_id) {
             return handles;
         }
-        let is_own = |mappers: &[Process]| matches!(mappers.first(), Some(Process::Known(ids)) if ids.contains(&process_id));
+        let is_own = |mappers: &[Process]| matches!(mappers.first(), Some(Process { ids: Some(ids), .. }) if ids.contains(&process_id));
         let mut handles = HandleSet::from_iter(
             (self.state.lock().mappers.iter())
                 .filter_map(|(key, mappers)| (!is_own(mappers)).then_some(*key)),
@@ -166,15 +172,9 @@ impl LockHolders {
         handles
     }
 
-    fn list_process_ids(&self, sender: Sender) -> ProcessIds {
-        (sender.caller).map_or_else(ProcessIds::default, |thread| {
-            self.processes.list_process_ids(thread)
-        })
-    }
-
     /// Records that `sender` has set `request` through `open`.
     pub fn add_lock(
-        &self, open: &Arc<OpenFile>, sender: Sender, request: &FileLock,
+        &self, open: &Arc<OpenFile>, sender: RequestContext, request: &FileLock,
         inherited_handles: HandleSet,
     ) {
         if request.mode == LockMode::Unlocked {
@@ -188,7 +188,11 @@ impl LockHolders {
         let Some(lock) = lock.filter(|_| request.mode == LockMode::Exclusive) else {
             return;
         };
-        let ids = self.list_process_ids(sender);
+        let ids = self
+            .processes
+            .identify_process(sender)
+            .ids
+            .unwrap_or_default();
         let process_ids = [ids.first(), open.opener_process_id.get()];
         let fork_parent_ids = list_fork_parents(&ids);
         let holders = &mut self.state.lock().holders;
@@ -200,7 +204,9 @@ impl LockHolders {
                 inode,
                 handle,
                 process_ids: BTreeSet::new(),
+                has_unknown_process: false,
                 uids: BTreeSet::new(),
+                open_time: compute_open_time(open),
                 fork_parent_ids: BTreeSet::new(),
                 inherited_handles: HandleSet::new(),
             });
@@ -209,29 +215,30 @@ impl LockHolders {
         (holders[index].process_ids).extend(process_ids.into_iter().flatten());
         holders[index].fork_parent_ids.extend(fork_parent_ids);
         holders[index].inherited_handles.extend(inherited_handles);
-        if sender.caller.is_none() {
-            holders[index].uids.insert(sender.uid);
-        }
+        holders[index].has_unknown_process |= process_ids.contains(&None);
+        holders[index].uids.insert(sender.uid);
     }
 
-    pub fn record_opener(&self, open: &OpenFile, sender: Sender) {
-        if let Process::Known(ids) = self.identify_process(sender)
-            && let Some(id) = ids.first()
-        {
-            open.opener_process_id.get_or_init(|| *id);
+    pub fn record_opener(&self, open: &OpenFile, sender: RequestContext) {
+        if let Some(ids) = self.processes.identify_process(sender).ids {
+            open.opener_process_id.get_or_init(|| ids[0]);
         }
         self.add_mapper(open, sender);
     }
 
     /// Records that `sender` has opened `open` or filled pages through it. A write-back names no sender.
-    pub fn add_mapper(&self, open: &OpenFile, sender: Sender) {
+    pub fn add_mapper(&self, open: &OpenFile, sender: RequestContext) {
         if !open.mode.is_mappable {
             return;
         }
         let (process, key) = (
-            self.identify_process(sender),
+            self.processes.identify_process(sender),
             (open.cache.inode, open.file.id()),
         );
+        // A readahead can outlast its thread.
+        if process.ids.is_none() && sender.caller.is_some_and(Caller::has_exited) {
+            return;
+        }
         let mut state = self.state.lock();
         let mappers = state.mappers.entry(key).or_default();
         if !mappers.contains(&process) {
@@ -258,24 +265,24 @@ impl LockHolders {
 
     /// Does what [`Fence::require_locks`] does. Returns `None` if that or the write would have to wait.
     pub fn try_require_locks(
-        &self, open: &OpenFile, sender: Sender,
+        &self, open: &OpenFile, sender: RequestContext,
     ) -> Option<Vec<LockRequirement>> {
         if !self.has_holders() {
             return Some(Vec::new());
         }
-        let locks = self.try_list_locks(&self.identify_process(sender))?;
+        let locks = self.try_list_locks(&self.processes.identify_process(sender))?;
         let require_lock = |lock| open.file.require_lock(lock);
         (locks.iter().all(|lock| is_valid(lock)))
             .then(|| locks.into_iter().map(require_lock).collect())
     }
 
     async fn require_locks(
-        &self, open: &OpenFile, sender: Option<Sender>, files: &FileHandles,
+        &self, open: &OpenFile, sender: Option<RequestContext>, files: &FileHandles,
     ) -> Vec<LockRequirement> {
         let (mut requirements, inode) = (Vec::new(), open.cache.inode);
         let processes = match sender {
             _ if !self.has_holders() => Vec::new(),
-            Some(sender) => vec![self.identify_process(sender)],
+            Some(sender) => vec![self.processes.identify_process(sender)],
             None => (self
                 .state
                 .lock()
@@ -306,9 +313,9 @@ impl LockHolders {
 
     /// Waits until the exclusive locks of `sender` are certain, and returns them.
     async fn confirm_locks(
-        &self, sender: Sender, files: &FileHandles,
+        &self, sender: RequestContext, files: &FileHandles,
     ) -> RequestResult<Vec<Arc<ExclusiveLock>>> {
-        let (process, mut has_waited) = (self.identify_process(sender), false);
+        let (process, mut has_waited) = (self.processes.identify_process(sender), false);
         loop {
             let locks = self.list_locks(&process, files).await;
             match (locks.iter().find(|lock| !is_valid(lock))).map(|lock| lock.poll_validity()) {
@@ -336,19 +343,12 @@ impl LockHolders {
         are_valid
     }
 
-    fn identify_process(&self, sender: Sender) -> Process {
-        match sender.caller {
-            Some(thread) => Process::Known(self.processes.list_process_ids(thread)),
-            None => Process::Unknown(sender.uid),
-        }
-    }
-
     /// Returns the processes whose descriptors can give `process` a further lock.
     fn list_scan_targets<'a>(&self, process: &'a Process) -> &'a [i32] {
         let is_decided =
             |holder: &Holder| holder.lock.is_released() || holder.is_related_to(process);
-        match process {
-            Process::Known(ids) if !self.state.lock().holders.iter().all(is_decided) => ids,
+        match &process.ids {
+            Some(ids) if !self.state.lock().holders.iter().all(is_decided) => ids,
             _ => &[],
         }
     }
@@ -378,8 +378,7 @@ impl LockHolders {
         &self, process: &Process, inherited_files: &[InheritedFiles],
     ) -> Vec<Arc<ExclusiveLock>> {
         let is_holder = |holder: &&Holder| {
-            holder.is_related_to(process)
-                || (inherited_files.iter()).any(|inodes| inodes.contains(&holder.inode.0))
+            holder.is_related_to(process) || holder.may_be_inherited_by(process, inherited_files)
         };
         (self.state.lock().holders.iter().filter(is_holder))
             .map(|holder| holder.lock.clone())
@@ -391,7 +390,7 @@ impl LockHolders {
 pub struct Fence<'a> {
     pub holders: &'a LockHolders,
     pub files: &'a FileHandles,
-    pub sender: Option<Sender>,
+    pub sender: Option<RequestContext>,
 }
 
 impl Fence<'_> {

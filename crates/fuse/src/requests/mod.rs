@@ -3,7 +3,6 @@
 pub(crate) mod accounting;
 pub(crate) mod attributes;
 pub(crate) mod busy_poll;
-pub(crate) mod credentials;
 pub(crate) mod directories;
 pub(crate) mod dispatch;
 pub(crate) mod entries;

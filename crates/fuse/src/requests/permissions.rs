@@ -15,11 +15,11 @@ use shinglefs_client::Client;
 use shinglefs_protocol::file::{ExpectedEntry, FileKind, Permissions};
 use shinglefs_protocol::{Error, FileError};
 
+use crate::context::RequestContext;
 use crate::convert::{RequestResult, to_entry_error};
 use crate::inodes::aliases::Location;
 use crate::inodes::table::Nodes;
 use crate::kernel::node_calls::NodeCalls;
-use crate::requests::credentials::Requester;
 
 const STICKY_BIT: u16 = 0o1000;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -32,12 +32,6 @@ pub fn find_protection_level(directory: Permissions, file: Permissions, uid: u32
         mode if mode & 0o002 != 0 => Some(1),
         mode => (mode & 0o020 != 0).then_some(2),
     }
-}
-
-/// Returns the host's `fs.protected_regular`, which older kernels show only to root.
-pub fn read_protection_level() -> Option<u32> {
-    let text = std::fs::read_to_string("/proc/sys/fs/protected_regular").ok()?;
-    text.trim().parse().ok()
 }
 
 /// What the kernel knows of one node's permissions.
@@ -148,7 +142,7 @@ impl PermissionChecker {
 
     /// Repeats the kernel's check if that may have used old permissions.
     pub fn check_access(
-        &self, requester: Requester, node: INodeNo, access: Access,
+        &self, requester: RequestContext, node: INodeNo, access: Access,
     ) -> RequestResult<()> {
         match self.find_unapplied(node) {
             Some(state)
@@ -165,7 +159,7 @@ impl PermissionChecker {
     /// Runs `send_change`, which removes, moves or replaces the entries at `locations`. The kernel has
     /// applied the rule of sticky directories to the inodes that it found there, which can change.
     pub async fn change_entries<F: Future<Output = Result<(), Error>>>(
-        &self, requester: Requester, locations: &[Location],
+        &self, requester: RequestContext, locations: &[Location],
         send_change: impl Fn(Vec<ExpectedEntry>) -> F,
     ) -> RequestResult<()> {
         loop {
@@ -183,7 +177,7 @@ impl PermissionChecker {
 
     /// Returns `None` if `requester` may remove any inode at `location`.
     async fn check_sticky_entry(
-        &self, requester: Requester, location: &Location,
+        &self, requester: RequestContext, location: &Location,
     ) -> Result<Option<ExpectedEntry>, Error> {
         let directory = self
             .nodes

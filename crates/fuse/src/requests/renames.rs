@@ -13,10 +13,10 @@ use shinglefs_protocol::file::{Conditional, CreateLink, RenameEntry, RenameMode}
 use shinglefs_protocol::{Error, FileError, InodeId};
 
 use crate::cache::pages::WHOLE_FILE;
+use crate::context::RequestContext;
 use crate::convert::{RequestResult, to_entry_error};
 use crate::inodes::aliases::Location;
 use crate::inodes::table::Nodes;
-use crate::requests::credentials::Requester;
 use crate::requests::entries::{Entries, NodeEntry};
 use crate::requests::permissions::PermissionChecker;
 
@@ -62,7 +62,7 @@ impl Publisher {
     }
 
     pub async fn rename_entry(
-        &self, requester: Requester, locations: [Location; 2], mode: RenameMode,
+        &self, requester: RequestContext, locations: [Location; 2], mode: RenameMode,
     ) -> RequestResult<()> {
         let is_exchange = mode == RenameMode::Exchange;
         let [source, target] = &locations;

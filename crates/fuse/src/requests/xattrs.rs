@@ -8,9 +8,9 @@ pub use shinglefs_protocol::file::is_xattr_supported;
 use shinglefs_protocol::file::{MAX_XATTR_BYTES, SetXattr, XattrPrecondition};
 use shinglefs_protocol::{Error, FileError, InodeId};
 
+use crate::context::RequestContext;
 use crate::convert::RequestResult;
 use crate::inodes::table::Nodes;
-use crate::requests::credentials::Requester;
 
 /// The extended attributes of one inode.
 pub struct Xattrs<'a> {
@@ -105,7 +105,7 @@ impl<'a> Xattrs<'a> {
         Ok(xattr.ok_or(Errno::ENODATA)?.1)
     }
 
-    pub async fn list_names(&self, requester: Requester) -> RequestResult<Bytes> {
+    pub async fn list_names(&self, requester: RequestContext) -> RequestResult<Bytes> {
         let xattrs = self.fetch_xattrs().await?;
         let is_administrator = xattrs.iter().any(|(name, _)| is_trusted(name))
             && requester.has_global_capability(CapabilitySet::SYS_ADMIN);

@@ -2,23 +2,14 @@
 
 use std::ops::Range;
 
-use fuser::{Errno, Request, SetAttr, TimeOrNow};
+use fuser::{Errno, SetAttr, TimeOrNow};
 use rustix::fs::Access;
 use rustix::thread::CapabilitySet;
 use shinglefs_protocol::file::Permissions;
 
+use crate::context::RequestContext;
 use crate::context::callers::Caller;
 use crate::requests::privileges::SETGID;
-
-/// What a request says about its caller.
-#[derive(Clone, Copy)]
-pub struct Requester {
-    pub uid: u32,
-    gid: u32,
-    /// A create names the group of its directory, if the caller is a member.
-    pub supplementary_gid: Option<u32>,
-    caller: Option<Caller>,
-}
 
 pub struct Credentials {
     uid: u32,
@@ -31,7 +22,7 @@ pub struct Credentials {
 }
 
 /// Returns the ids of this process's user namespace that the map `name` of `thread_id` contains.
-fn read_mapped_ids(thread_id: i32, name: &str) -> Vec<Range<u32>> {
+fn read_mapped_ids(thread_id: i32, name: &str) -> Option<Vec<Range<u32>>> {
     let [own_map, map] = ["self".into(), thread_id.to_string()]
         .map(|process| std::fs::read_to_string(format!("/proc/{process}/{name}")).ok());
     let parse_line = |line: &str| {
@@ -40,12 +31,9 @@ fn read_mapped_ids(thread_id: i32, name: &str) -> Vec<Range<u32>> {
         Some(first_id..first_id.saturating_add(count))
     };
     match map == own_map {
-        true => list_all_ids(),
-        false => (map
-            .iter()
-            .flat_map(|map| map.lines())
-            .filter_map(parse_line))
-        .collect(),
+        // A kernel without user namespaces has neither file.
+        true => Some(list_all_ids()),
+        false => Some(map?.lines().filter_map(parse_line).collect()),
     }
 }
 
@@ -53,16 +41,7 @@ fn list_all_ids() -> Vec<Range<u32>> {
     std::iter::once(0..u32::MAX).collect()
 }
 
-impl Requester {
-    pub fn from_request(request: &Request) -> Self {
-        Self {
-            uid: request.uid().unwrap_or(u32::MAX),
-            gid: request.gid().unwrap_or(u32::MAX),
-            supplementary_gid: None,
-            caller: Caller::from_request(request),
-        }
-    }
-
+impl RequestContext {
     /// Whether the caller has `capability` in the mount's user namespace, and not only in its own.
     pub fn has_global_capability(self, capability: CapabilitySet) -> bool {
         let credentials = self.read_credentials();
@@ -84,12 +63,17 @@ impl Requester {
             is_complete: false,
         };
         // A stacked filesystem makes requests with other ids than those of its thread.
-        match self.caller.and_then(Caller::read_status) {
-            Some(status) if (status.fuid, status.fgid) == (self.uid, self.gid) => {
+        let status = (self.caller.and_then(Caller::read_status))
+            .filter(|status| (status.fuid, status.fgid) == (self.uid, self.gid));
+        let inspection = status.and_then(|status| {
+            let [uids, gids] = ["uid_map", "gid_map"].map(|name| read_mapped_ids(status.pid, name));
+            Some((status, [uids?, gids?]))
+        });
+        match inspection {
+            Some((status, mapped_ids)) => {
                 credentials.gids.extend(status.groups);
                 credentials.capabilities = CapabilitySet::from_bits_retain(status.capeff);
-                credentials.mapped_ids =
-                    ["uid_map", "gid_map"].map(|name| read_mapped_ids(status.pid, name));
+                credentials.mapped_ids = mapped_ids;
                 credentials.is_complete = true;
             }
             _ if self.uid == 0 => credentials.capabilities = CapabilitySet::all(),
@@ -187,7 +171,7 @@ mod tests {
 
     fn create_credentials(uid: u32) -> Credentials {
         let (gid, caller) = (uid, None);
-        Requester {
+        RequestContext {
             uid,
             gid,
             supplementary_gid: None,

@@ -134,3 +134,8 @@ fn logs_of_5349e9c_keep_their_results() {
 fn logs_of_c6e99a02_keep_their_results() {
     replay_logs("c6e99a02");
 }
+
+#[test]
+fn logs_of_a4452cf6_keep_their_results() {
+    replay_logs("a4452cf6");
+}

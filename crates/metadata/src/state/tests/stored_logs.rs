@@ -94,7 +94,9 @@ fn replay_logs(release: &str) {
                 state = restore_state(shard, state.encode_snapshot());
                 let mut export = state.clone();
                 export.prepare_export();
-                assert!(export.encode_snapshot().eq(encode_tables(state.clone())));
+                let mut exported_tables = state.clone();
+                exported_tables.recent_changes = Default::default();
+                assert!(export.encode_snapshot().eq(encode_tables(exported_tables)));
                 let expected = restore_state(shard, entry.snapshot_chunks.iter());
                 assert!(
                     !is_compared || encode_tables(state.clone()) == encode_tables(expected),

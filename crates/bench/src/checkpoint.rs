@@ -9,6 +9,7 @@ use crate::checkpoint_store::{CheckpointStore, SaveTimes, StartHook};
 use crate::report::Report;
 use crate::rounds::{DEFAULT_CHECKPOINT_COUNT, Operation, RoundArguments, RoundTimes, run_shapes};
 use crate::settings::RAW_BYTES_PER_BYTE;
+use crate::slowest_rank::SlowestRank;
 
 #[derive(Debug, clap::Args)]
 pub struct CheckpointArguments {
@@ -62,5 +63,9 @@ impl RoundTimes for SaveTimes {
 
     fn get_job_seconds(&self) -> &[f64] {
         &self.job_seconds
+    }
+
+    fn get_slowest_rank(&self) -> &SlowestRank {
+        &self.slowest_rank
     }
 }

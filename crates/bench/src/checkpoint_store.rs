@@ -16,6 +16,7 @@ use crate::hosts::HostGroup;
 use crate::parallel::{Progress, StopFlag, run_threads};
 use crate::settings::Settings;
 use crate::shape::{Shape, Workload};
+use crate::slowest_rank::{SlowestRank, measure_longest_stall};
 
 const RECENT_COUNT: i64 = 3;
 const MILESTONE_INTERVAL: i64 = 5;
@@ -45,6 +46,7 @@ pub struct SaveTimes {
     pub publish_seconds: Option<f64>,
     /// The time of each job, from its own start.
     pub job_seconds: Vec<f64>,
+    pub slowest_rank: SlowestRank,
 }
 
 /// Seconds from the barrier until the slowest rank has read each file.
@@ -55,6 +57,7 @@ pub struct RestoreTimes {
     pub rank_file_seconds: f64,
     /// The time of each job, from its own start.
     pub job_seconds: Vec<f64>,
+    pub slowest_rank: SlowestRank,
 }
 
 fn raise_maxima(maxima: &mut [f64], values: &[f64]) {
@@ -187,7 +190,8 @@ impl<'a> CheckpointStore<'a> {
 
     /// Each rank runs `prepare`, waits for the barrier and its start time, runs `measure`, waits
     /// for this host's other ranks, and runs `finish`. `measure` returns the seconds from the
-    /// barrier to the end of each step. Returns the maxima of all hosts, and the time of each job.
+    /// barrier to the end of each step. Returns the maxima of all hosts, the time of each job, and
+    /// the slowest rank.
     fn measure_ranks<T, const STEP_COUNT: usize>(
         &self,
         checkpoint: &Checkpoint,
@@ -195,11 +199,11 @@ impl<'a> CheckpointStore<'a> {
         prepare: impl Fn(RankId) -> T + Sync,
         measure: impl Fn(&mut T, Instant) -> Result<[f64; STEP_COUNT]> + Sync,
         finish: impl Fn(T) -> Result<()> + Sync,
-    ) -> Result<([f64; STEP_COUNT], Vec<f64>)> {
+    ) -> Result<([f64; STEP_COUNT], Vec<f64>, SlowestRank)> {
         let ranks = self.list_local_ranks(checkpoint);
         let (start_barrier, end_barrier) =
             (Barrier::new(ranks.len() + 1), Barrier::new(ranks.len()));
-        let start = OnceLock::<Instant>::new();
+        let (start, end_flag) = (OnceLock::<Instant>::new(), StopFlag::default());
         let run_rank = |index: usize| {
             let mut state = prepare(ranks[index]);
             start_barrier.wait();
@@ -209,9 +213,11 @@ impl<'a> CheckpointStore<'a> {
             let times = measure(&mut state, start);
             // Verifying or unmapping the content would delay the other ranks.
             end_barrier.wait();
+            end_flag.set();
             times.and_then(|times| finish(state).map(|()| times))
         };
-        let times = std::thread::scope(|scope| {
+        let (times, host_stall) = std::thread::scope(|scope| {
+            let stall_probe = scope.spawn(|| measure_longest_stall(*start.wait(), &end_flag));
             let threads = scope.spawn(|| run_threads(ranks.len(), &StopFlag::default(), run_rank));
             start_barrier.wait();
             // Placeholders are not timed.
@@ -223,23 +229,44 @@ impl<'a> CheckpointStore<'a> {
                 Ok(Some(start)) => start,
                 _ => Instant::now(),
             });
-            agreed_start?;
-            on_start(start)?;
-            threads.join().expect("a rank panicked")
+            let hook_result = agreed_start.and_then(|_| on_start(start));
+            let times = threads.join().expect("a rank panicked");
+            // A host may have no rank.
+            end_flag.set();
+            let host_stall = stall_probe.join().expect("the probe panicked");
+            hook_result.and(times).map(|times| (times, host_stall))
         })?;
+        let slowest_rank =
+            SlowestRank::select_from(ranks.iter().zip(&times).map(|(&id, times)| SlowestRank {
+                job: id.job,
+                rank: id.index,
+                mount: checkpoint.get_rank(id).mount,
+                host: self.settings.hosts.host_index,
+                step_seconds: times.to_vec(),
+                host_stall_seconds: host_stall.as_secs_f64(),
+            }));
         let jobs = &checkpoint.workload.jobs;
         let mut job_times = vec![vec![0.0; STEP_COUNT]; jobs.len()];
         for (id, times) in ranks.iter().zip(times) {
             raise_maxima(&mut job_times[id.job], &times);
         }
         let (mut step_seconds, mut job_seconds) = ([0.0; STEP_COUNT], vec![0.0_f64; jobs.len()]);
-        for host_times in self.hosts.gather_values(job_times)? {
+        let (host_times, slowest_ranks): (Vec<_>, Vec<_>) =
+            (self.hosts.gather_values((job_times, slowest_rank))?)
+                .into_iter()
+                .unzip();
+        for host_times in host_times {
             for ((job, times), seconds) in jobs.iter().zip(host_times).zip(&mut job_seconds) {
                 raise_maxima(&mut step_seconds, &times);
                 *seconds = seconds.max(times[STEP_COUNT - 1] - job.start_seconds());
             }
         }
-        Ok((step_seconds, job_seconds))
+        let slowest_rank = SlowestRank::select_from(slowest_ranks.into_iter().flatten());
+        Ok((
+            step_seconds,
+            job_seconds,
+            slowest_rank.expect("a checkpoint has a rank"),
+        ))
     }
 
     /// Creates the directories of the next checkpoint, and returns that of its first job.
@@ -265,19 +292,22 @@ impl<'a> CheckpointStore<'a> {
                 .map(|part| (part.spec.generate_content(), part))
                 .collect()
         };
-        let ([create_seconds, write_seconds, fsync_seconds, rename_seconds], job_seconds) = self
-            .measure_ranks(
-                &checkpoint,
-                on_start,
-                generate_parts,
-                |parts, start| {
-                    parts.iter().try_fold([0.0; 4], |_, (content, part)| {
-                        (part.save_content(content, self.settings.write_size_bytes, start))
-                            .with_context(|| format!("cannot save {}", part.spec.path.display()))
-                    })
-                },
-                |_| Ok(()),
-            )?;
+        let (
+            [create_seconds, write_seconds, fsync_seconds, rename_seconds],
+            job_seconds,
+            slowest_rank,
+        ) = self.measure_ranks(
+            &checkpoint,
+            on_start,
+            generate_parts,
+            |parts, start| {
+                parts.iter().try_fold([0.0; 4], |_, (content, part)| {
+                    (part.save_content(content, self.settings.write_size_bytes, start))
+                        .with_context(|| format!("cannot save {}", part.spec.path.display()))
+                })
+            },
+            |_| Ok(()),
+        )?;
         self.stored.push(checkpoint.clone());
         self.set_next(checkpoint.number + 1, checkpoint.workload.clone());
         let publish_seconds = (checkpoint.needs_publication())
@@ -291,6 +321,7 @@ impl<'a> CheckpointStore<'a> {
             rename_seconds: add_publication(rename_seconds),
             publish_seconds,
             job_seconds: job_seconds.into_iter().map(add_publication).collect(),
+            slowest_rank,
         })
     }
 
@@ -379,28 +410,30 @@ impl<'a> CheckpointStore<'a> {
                 })
                 .collect()
         };
-        let ([first_file_seconds, rank_file_seconds], job_seconds) = self.measure_ranks(
-            checkpoint,
-            on_start,
-            allocate_slices,
-            |slices, start| {
-                let mut end_seconds = Vec::new();
-                for (part, start_bytes, content) in slices {
-                    part.load_content(*start_bytes, content, self.settings.write_size_bytes)?;
-                    end_seconds.push(start.elapsed().as_secs_f64());
-                }
-                Ok([end_seconds[0], end_seconds[end_seconds.len() - 1]])
-            },
-            |slices| {
-                slices.iter().try_for_each(|(part, start_bytes, content)| {
-                    part.spec.verify_bytes(*start_bytes, content)?;
-                    part.verify_file_size()
-                })
-            },
-        )?;
+        let ([first_file_seconds, rank_file_seconds], job_seconds, slowest_rank) = self
+            .measure_ranks(
+                checkpoint,
+                on_start,
+                allocate_slices,
+                |slices, start| {
+                    let mut end_seconds = Vec::new();
+                    for (part, start_bytes, content) in slices {
+                        part.load_content(*start_bytes, content, self.settings.write_size_bytes)?;
+                        end_seconds.push(start.elapsed().as_secs_f64());
+                    }
+                    Ok([end_seconds[0], end_seconds[end_seconds.len() - 1]])
+                },
+                |slices| {
+                    slices.iter().try_for_each(|(part, start_bytes, content)| {
+                        part.spec.verify_bytes(*start_bytes, content)?;
+                        part.verify_file_size()
+                    })
+                },
+            )?;
         Ok(RestoreTimes {
             shared_file_seconds: (shared_count > 0).then_some(first_file_seconds),
             rank_file_seconds,
+            slowest_rank,
             job_seconds,
         })
     }

@@ -33,6 +33,7 @@ mod restore;
 mod rounds;
 mod settings;
 mod shape;
+mod slowest_rank;
 mod validity;
 
 pub use admin::{Admin, ClusterStatus, DriveFault, DriveStatus, GroupStatus, ShardStatus};

@@ -9,6 +9,7 @@ use crate::checkpoint_store::{CheckpointStore, RestoreTimes, StartHook};
 use crate::report::Report;
 use crate::rounds::{Operation, RoundArguments, RoundTimes, run_shapes};
 use crate::shape::Shape;
+use crate::slowest_rank::SlowestRank;
 
 #[derive(Debug, clap::Args)]
 pub struct RestoreArguments {
@@ -61,5 +62,9 @@ impl RoundTimes for RestoreTimes {
 
     fn get_job_seconds(&self) -> &[f64] {
         &self.job_seconds
+    }
+
+    fn get_slowest_rank(&self) -> &SlowestRank {
+        &self.slowest_rank
     }
 }

@@ -17,6 +17,7 @@ use crate::parallel::Progress;
 use crate::report::{Report, compute_median};
 use crate::settings::{Profile, Settings, SetupArguments, parse_seconds};
 use crate::shape::{Shape, Workload};
+use crate::slowest_rank::SlowestRank;
 use crate::validity::{IntervalSample, IntervalSampler, add_cleaner_row, list_violations};
 
 /// The length of a recorded run.
@@ -55,6 +56,8 @@ pub trait RoundTimes: Serialize {
     fn list_steps(&self) -> Vec<(&'static str, f64)>;
 
     fn get_job_seconds(&self) -> &[f64];
+
+    fn get_slowest_rank(&self) -> &SlowestRank;
 
     fn get_total_seconds(&self) -> f64 {
         self.list_steps().last().expect("a round has steps").1
@@ -112,7 +115,8 @@ impl<T: RoundTimes> fmt::Display for RoundRecord<T> {
         if let seconds @ [_, _, ..] = self.times.get_job_seconds() {
             write!(formatter, ", jobs {seconds:.3?}")?;
         }
-        (self.faults.iter()).try_for_each(|fault| write!(formatter, ", fault {fault}"))
+        (self.faults.iter()).try_for_each(|fault| write!(formatter, ", fault {fault}"))?;
+        write!(formatter, "; {}", self.times.get_slowest_rank())
     }
 }
 

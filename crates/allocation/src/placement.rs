@@ -145,7 +145,7 @@ impl Placer {
     }
 
     fn get_last_resort_delay(&self) -> Duration {
-        LAST_RESORT_DELAY.min(self.usage.space_timeout.unwrap_or(Duration::MAX))
+        LAST_RESORT_DELAY * u32::from(!self.usage.is_exhausted)
     }
 
     /// Lists the writable nodes on which a copy frees a usable zone.
@@ -394,7 +394,7 @@ impl Placer {
         let width = (candidates.len().min(max_column_count)).min(self.get_max_width(stream));
         let rack_limit = self
             .nodes
-            .get_rack_limit(self.get_max_width(request.stream));
+            .get_columns_per_rack(self.get_max_width(request.stream));
         let mut rack_counts = BTreeMap::<&String, usize>::new();
         let (mut candidates, mut columns, mut accepted_count) =
             (BinaryHeap::from(candidates), Vec::new(), 0);
@@ -409,12 +409,10 @@ impl Placer {
             accepted_count += usize::from(excess_count == 0);
             columns.push((excess_count, node));
         }
-        // A node above the rack limit is a last resort, like an avoided drive.
-        let width = match self.usage.are_racks_full {
-            true => width,
-            false if accepted_count >= min_width => accepted_count,
-            false if are_avoided_drives_allowed => min_width,
-            false => {
+        let width = match self.nodes.rack_rule.get_limit() {
+            None => width,
+            Some(_) if accepted_count >= min_width => accepted_count,
+            Some(_) => {
                 return Err(format!(
                     "{accepted_count} nodes can take a column for {stream:?} within the rack limit of {rack_limit}, but {min_width} are required"
                 ));

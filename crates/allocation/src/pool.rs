@@ -455,8 +455,10 @@ impl Pool {
     fn find_timeout(&self, waiter: &Waiter, is_full: bool, context: &Context) -> Option<Error> {
         let space_timeout = match is_full {
             true => Some(context.placer.usage.get_full_timeout()),
-            false => (context.placer.usage.space_timeout)
-                .filter(|_| self.refusal.is_some() && self.is_foreground()),
+            false => (context.placer.usage.is_exhausted
+                && self.refusal.is_some()
+                && self.is_foreground())
+            .then_some(Duration::ZERO),
         };
         let wait_duration = waiter.get_wait_duration(context.now);
         if space_timeout.is_some_and(|timeout| wait_duration >= timeout.max(MIN_SPACE_TIMEOUT)) {

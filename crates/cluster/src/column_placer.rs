@@ -50,19 +50,19 @@ impl ColumnPlacer {
             true => AllocationClass::Foreground,
             false => AllocationClass::Repair,
         };
-        let is_urgent = (request.sibling_drives.iter())
-            .any(|&drive| !map.get_drive_health(drive).is_readable());
         let request_time = *self.request_time.get_or_insert(space.update_time);
         let is_overdue = space.update_time >= request_time + MAX_YIELD_DURATION;
         // Repair takes single zones, so it would otherwise win every race for a freed segment.
-        let yields_to_writers = !is_urgent
-            && usage.space_timeout.is_none()
+        let yields_to_writers = !request.is_urgent
+            && !usage.is_exhausted
             && (request.is_optional || !is_overdue)
             && usage.sum_shards(|shard| shard.allocation.waiting_request_count) > 0;
         let has_space = |node| match yields_to_writers {
             true => usage.count_available_zones(node, AllocationClass::Foreground) > 1,
             false => usage.count_available_zones(node, class) > 0,
         };
+        let rack_rule = &space.nodes.rack_rule;
+        let columns_per_rack = (space.nodes).get_columns_per_rack(request.sibling_drives.len() + 1);
         let mut best = None;
         for (index, (node, drive)) in self.queue.iter().enumerate() {
             let Some(report) = space
@@ -78,13 +78,14 @@ impl ColumnPlacer {
             {
                 continue;
             }
-            let exceeds_rack_limit =
-                !(space.nodes.rack_rule).can_place_column(&request.sibling_drives, *drive);
-            if exceeds_rack_limit && request.is_optional {
+            if !request.may_exceed_rack_limit
+                && !rack_rule.can_place_column(&request.sibling_drives, *drive)
+            {
                 continue;
             }
+            let sibling_drives = request.sibling_drives.iter().copied();
             let drawbacks = [
-                exceeds_rack_limit,
+                rack_rule.count_rack_columns(*drive, sibling_drives) >= columns_per_rack,
                 report.open_zone_count >= report.foreground_open_zone_limit,
                 usage.slow_drives.contains(drive),
             ];

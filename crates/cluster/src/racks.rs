@@ -1,15 +1,17 @@
-//! The rack limit: how many columns of a segment one rack may hold.
+//! The rack limit: a rack holds at most two columns of a segment, so that its loss loses no data.
 //!
-//! Placement, moves, repair, the status and fsck all take it from here.
+//! Capacity, placement, moves, repair, the status and fsck all take it from here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 use shinglefs_protocol::cluster::ClusterMap;
-use shinglefs_protocol::segment::SegmentLayout;
-use shinglefs_protocol::{DriveId, MAX_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
+use shinglefs_protocol::segment::{Segment, SegmentLayout};
+use shinglefs_protocol::{
+    DriveId, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT,
+};
 
-use crate::space::list_counted_drives;
+use crate::space::{count_node_zones, list_counted_drives, select_width};
 
 /// Groups `values` by the racks of their nodes. A node without a rack is a rack of its own.
 pub(crate) fn group_by_rack<T>(
@@ -38,41 +40,63 @@ impl RackSizes {
         self.0.iter().map(|&size| size.min(limit)).sum()
     }
 
-    /// Returns the lowest limit, from two, under which a segment of `width` fits.
-    pub fn get_limit(&self, width: usize) -> usize {
+    /// Returns the fewest columns per rack, from two, at which a segment of `width` fits.
+    pub fn get_min_columns_per_rack(&self, width: usize) -> usize {
         (PARITY_COLUMN_COUNT..width)
             .find(|&limit| self.get_max_width(limit) >= width)
             .unwrap_or(width)
     }
 }
 
-/// The rack limit of one map. It ignores lost and draining drives, whose columns move anyway. Nodes
-/// that are down or in maintenance count, so an outage does not raise the limit.
+/// Whether the racks of `map` permit a limit without narrowing the segments of an empty cluster.
+///
+/// Lost nodes count until they are drained or removed, so only an operator can end the limit.
+fn has_rack_limit(map: &ClusterMap) -> bool {
+    let get_max_width = |zone_counts: &BTreeMap<NodeId, u64>| {
+        RackSizes::new(map, zone_counts.keys().copied()).get_max_width(PARITY_COLUMN_COUNT)
+    };
+    let permits_limit = |zone_counts: &BTreeMap<NodeId, u64>| {
+        let max_width = get_max_width(zone_counts);
+        max_width >= MAX_COLUMN_COUNT || max_width >= select_width(map, zone_counts, None)
+    };
+    let installed_drives = (map.drives.iter())
+        .filter(|(drive, _)| !map.is_drive_draining(**drive))
+        .map(|(&drive, info)| (drive, info));
+    let usable_counts = count_node_zones(list_counted_drives(map));
+    permits_limit(&usable_counts)
+        || permits_limit(&count_node_zones(installed_drives))
+            && get_max_width(&usable_counts) >= MIN_COLUMN_COUNT
+}
+
+/// The rack limit of one map. It ignores lost and draining drives, whose columns move anyway.
 pub struct RackRule {
     drive_racks: FxHashMap<DriveId, usize>,
-    /// Indexed by the segment's width.
-    limits: [usize; MAX_COLUMN_COUNT + 1],
+    limit: Option<usize>,
 }
 
 impl RackRule {
     pub fn new(map: &ClusterMap) -> Self {
-        let drives = Vec::from_iter(list_counted_drives(map).map(|(id, info)| (info.node, id)));
-        let sizes = RackSizes::new(map, BTreeSet::from_iter(drives.iter().map(|entry| entry.0)));
+        let drives = list_counted_drives(map).map(|(id, info)| (info.node, id));
         let racks = group_by_rack(map, drives).into_iter().enumerate();
         Self {
             drive_racks: racks
                 .flat_map(|(rack, drives)| drives.into_iter().map(move |drive| (drive, rack)))
                 .collect(),
-            limits: std::array::from_fn(|width| sizes.get_limit(width)),
+            limit: has_rack_limit(map).then_some(PARITY_COLUMN_COUNT),
         }
     }
 
-    /// Returns the most columns of a segment of `width` that one rack may hold.
-    pub fn get_limit(&self, width: usize) -> usize {
-        self.limits.get(width).copied().unwrap_or(width)
+    /// Returns the most columns of a segment that one rack may hold. `None`: the cluster has too few
+    /// racks to survive the loss of one, and spreading the columns is only a preference.
+    pub fn get_limit(&self) -> Option<usize> {
+        self.limit
     }
 
-    fn count_rack_columns(&self, drive: DriveId, drives: impl Iterator<Item = DriveId>) -> usize {
+    pub(crate) fn count_rack_columns(
+        &self,
+        drive: DriveId,
+        drives: impl Iterator<Item = DriveId>,
+    ) -> usize {
         self.drive_racks.get(&drive).map_or(0, |rack| {
             drives
                 .filter(|other| self.drive_racks.get(other) == Some(rack))
@@ -82,7 +106,9 @@ impl RackRule {
 
     /// Returns the bit set of the columns that must leave their racks.
     pub fn find_excess_columns(&self, layout: &SegmentLayout) -> u16 {
-        let limit = self.get_limit(layout.columns.len());
+        let Some(limit) = self.limit else {
+            return 0;
+        };
         let (mut racks, mut excess_columns) = ([None; MAX_COLUMN_COUNT], 0);
         for (column, drive) in layout.list_drives().enumerate() {
             let rack = self.drive_racks.get(&drive);
@@ -93,10 +119,15 @@ impl RackRule {
         excess_columns
     }
 
+    /// Whether the loss of a rack could lose live bytes of `segment` in spite of the limit.
+    pub fn is_violated_by(&self, segment: &Segment) -> bool {
+        !segment.is_retained() && self.find_excess_columns(&segment.layout) != 0
+    }
+
     /// Whether a column on `destination` is within the limit, given the segment's other columns.
     pub fn can_place_column(&self, sibling_drives: &[DriveId], destination: DriveId) -> bool {
-        self.count_rack_columns(destination, sibling_drives.iter().copied())
-            < self.get_limit(sibling_drives.len() + 1)
+        let count = self.count_rack_columns(destination, sibling_drives.iter().copied());
+        self.limit.is_none_or(|limit| count < limit)
     }
 
     /// Whether a move of `column` to `destination` stays in its rack or within the limit.
@@ -108,7 +139,6 @@ impl RackRule {
     ) -> bool {
         let source = layout.columns[usize::from(column)].drive;
         self.drive_racks.get(&source) == self.drive_racks.get(&destination)
-            || self.count_rack_columns(destination, layout.list_drives())
-                < self.get_limit(layout.columns.len())
+            || self.can_place_column(&layout.list_sibling_drives(column), destination)
     }
 }

@@ -6,12 +6,12 @@ use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, NodeMode};
 use shinglefs_protocol::{DriveId, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
 
 use crate::racks::{RackRule, RackSizes};
-use crate::space::compute_full_width;
+use crate::space::{count_node_zones, list_counted_drives, select_width};
 
 pub struct WritableNodes {
     /// The healthy drives of each node that is up and active.
     pub drives: BTreeMap<NodeId, Vec<DriveId>>,
-    /// See `compute_full_width`.
+    /// The column count that stores the most file bytes within the rack limit.
     pub full_width: usize,
     /// Nodes that would be writable if they were not down or in maintenance.
     pub absent_node_count: usize,
@@ -36,26 +36,23 @@ impl WritableNodes {
                 _ => {}
             }
         }
+        let rack_rule = RackRule::new(map);
+        let zone_counts = count_node_zones(list_counted_drives(map));
         Self {
-            full_width: compute_full_width(map),
+            full_width: select_width(map, &zone_counts, rack_rule.get_limit()),
             absent_node_count: absent_nodes.len(),
-            rack_rule: RackRule::new(map),
+            rack_rule,
             rack_sizes: RackSizes::new(map, drives.keys().copied()),
             drives,
         }
     }
 
-    /// Whether segments within the rack limit survive the loss of a rack.
-    pub fn is_rack_tolerant(&self) -> bool {
-        self.rack_rule.get_limit(self.full_width) <= PARITY_COLUMN_COUNT
-    }
-
     /// Returns the column count of a new segment while all writable nodes have space. Absent nodes
     /// cost it columns, and not its tolerance of a rack's loss.
     pub fn get_width(&self) -> usize {
-        let max_width = match self.is_rack_tolerant() {
-            true => self.rack_sizes.get_max_width(PARITY_COLUMN_COUNT),
-            false => self.drives.len(),
+        let max_width = match self.rack_rule.get_limit() {
+            Some(limit) => self.rack_sizes.get_max_width(limit),
+            None => self.drives.len(),
         };
         max_width.clamp(MIN_COLUMN_COUNT, self.full_width)
     }
@@ -68,9 +65,9 @@ impl WritableNodes {
             .max(MIN_COLUMN_COUNT)
     }
 
-    /// Returns the rack limit of a new segment of `width`. It exceeds that of `rack_rule` only if the
-    /// writable nodes cannot meet that.
-    pub fn get_rack_limit(&self, width: usize) -> usize {
-        self.rack_sizes.get_limit(width)
+    /// Returns the rack limit, or without one the columns per rack that spread a segment of `width` best.
+    pub fn get_columns_per_rack(&self, width: usize) -> usize {
+        (self.rack_rule.get_limit())
+            .unwrap_or_else(|| self.rack_sizes.get_min_columns_per_rack(width))
     }
 }

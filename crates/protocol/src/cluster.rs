@@ -263,7 +263,7 @@ pub struct MaintenanceReport {
     pub unreadable_segment_count: u64,
     /// Retained segments with a column that cannot be rebuilt or moved. No other count includes them.
     pub unrepairable_trash_segment_count: u64,
-    /// Segments with more columns in one rack than the rack limit.
+    /// Segments with live bytes that have more columns in one rack than the rack limit.
     pub rack_violation_segment_count: u64,
     /// Column bytes that wait for a rebuild or a move.
     pub pending_repair_bytes: u64,
@@ -271,6 +271,9 @@ pub struct MaintenanceReport {
     pub reclaimable_zone_count: u64,
     /// The part of them for which the cleaner needs no zone outside its own reserve.
     pub refillable_zone_count: u64,
+    /// The capacity, in file bytes, that the shard's segments occupy beyond their live bytes and that no
+    /// copy returns: padding, garbage below the minimum yield, and the tail of an idle shard.
+    pub unreclaimable_bytes: u64,
     /// The cleaner's score of the shard's best victim; zero if there is none.
     pub best_victim_score: f64,
     /// Running copies of victims, each of which holds a destination.
@@ -283,10 +286,13 @@ pub struct MaintenanceReport {
 /// A mount's copy has empty `nodes`, `shards`, `move_destinations` and `underfilled_drives`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterUsage {
-    /// File bytes that the data drives could hold at full width, reserves included.
+    /// File bytes that the data drives could hold at full width and within the rack limit, reserves included.
     pub capacity_bytes: u64,
-    /// The part of `capacity_bytes` that applications cannot fill.
+    /// The part of `capacity_bytes` that applications cannot fill. It covers the reserved zones, the
+    /// copies of the metadata and the shards' `unreclaimable_bytes`.
     pub reserved_bytes: u64,
+    /// File bytes that the drives could hold beyond `capacity_bytes` without the rack limit.
+    pub rack_limited_bytes: u64,
     /// The sum over `shards`, as is `inode_count`.
     pub live_bytes: u64,
     pub inode_count: u64,
@@ -298,17 +304,14 @@ pub struct ClusterUsage {
     pub is_reserve_low: bool,
     /// Whether mounts may bind zones as `AllocationClass::Repair`.
     pub can_borrow_reserve: bool,
-    /// Whether writers get `FileError::NoSpace` because the cleaner frees no segment for them.
+    /// Whether writers get `FileError::NoSpace` because the available bytes cannot form a segment.
     pub is_exhausted: bool,
-    /// Whether the live bytes fill the smaller of unequal racks, so that the remaining capacity is
-    /// usable only above the rack limit.
-    pub are_racks_full: bool,
+    /// Whether `writable_segment_count` is below its target only because of the rack limit.
+    pub is_rack_limited: bool,
     /// Whether over half of the drives' open-zone slots are in use.
     pub are_open_zones_scarce: bool,
     /// Whether the live bytes may fall by themselves: a shard is freeing space, or has not reported.
     pub is_space_returning: bool,
-    /// A writer that gets no segment fails with `FileError::NoSpace` after this long. `None`: it waits.
-    pub space_timeout: Option<Duration>,
     /// The writable nodes whose drives have reported.
     pub nodes: BTreeMap<NodeId, NodeSpace>,
     /// The drives that have too many empty zones.
@@ -327,8 +330,7 @@ pub struct ClusterUsage {
     pub median_seconds_per_byte: f64,
 }
 
-/// How long writers wait for space that may return by itself: with an absent node, or when the sessions
-/// expire that hold deleted files and open segments.
+/// How long writers to a full cluster wait for the expiry of the sessions that hold deleted files.
 pub const RETURNING_SPACE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The zones of a node's writable drives, which pool their reserves.
@@ -394,11 +396,6 @@ impl ClusterUsage {
         self.capacity_bytes
             .saturating_sub(self.reserved_bytes + self.live_bytes)
     }
-
-    /// Whether over a tenth of the capacity is available, so that `NoSpace` would be premature.
-    pub fn has_ample_available_space(&self) -> bool {
-        self.available_bytes() > self.capacity_bytes / 10
-    }
 }
 
 /// Asks the map leader for the destination of a rebuilt column.
@@ -407,9 +404,12 @@ pub struct PlaceColumn {
     /// The drives of the segment's other columns. Their nodes are excluded.
     pub sibling_drives: Vec<DriveId>,
     pub excluded_drives: Vec<DriveId>,
-    /// Whether the column is intact where it is. It then takes no reserved zone, and no drive above the
-    /// rack limit.
+    /// Whether the column is intact where it is. It then takes no reserved zone.
     pub is_optional: bool,
+    /// Whether another column is unreadable, or two columns share a node. It then yields to no writer.
+    pub is_urgent: bool,
+    /// Whether the column may exceed the rack limit if no drive within it has an empty zone.
+    pub may_exceed_rack_limit: bool,
 }
 
 /// Asks any node which leader of `group` it knows.
@@ -517,6 +517,9 @@ pub enum MetadataDriveFault {
     Damaged,
     #[error("has a damaged label")]
     DamagedLabel,
+    /// The node cannot tell after a restart whether the drive is an old copy.
+    #[error("has no usable log mark: {reason}")]
+    UnusableLogMark { reason: String },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -171,6 +171,8 @@ pub struct DriveReport {
     pub empty_zone_count: u32,
     /// Empty zones that `AllocationClass::Foreground` may not bind.
     pub reserved_zone_count: u32,
+    /// Zones that hold a copy of the metadata.
+    pub metadata_copy_zone_count: u32,
     /// Zones that are bound and not finished.
     pub open_zone_count: u32,
     /// The `open_zone_count` at which `AllocationClass::Foreground` binds are refused.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """At 86% full, two of ten drives become 100 times slower while files are overwritten in place.
 After about 120 s, the writes fail with ENOSPC, although the live bytes have not grown: the appends
 of the cleaner time out, and its copies lose the destinations that they took from the reserve.

@@ -1,5 +1,6 @@
 """Data fills the smaller of unequal racks, so the loss of the largest would lose data. `status` and
-`fsck` must say so, and pass again after a deletion.
+`fsck` must say so, and pass again after a deletion. The racks are assigned after the writes, because
+no write exceeds the rack limit.
 
 --control fills only a third of the capacity.
 """
@@ -8,6 +9,7 @@ import collections
 import os
 import time
 
+from harness.calls import wait_until
 from harness.files import MIB
 from harness.scenario import IS_CONTROL, run_scenario
 
@@ -21,10 +23,24 @@ def count_violations(cluster):
     )
 
 
+def assign_racks(cluster):
+    cluster.stop_nodes(cluster.nodes)
+    for node, rack in enumerate(RACKS):
+        cluster.edit_config(node, r"^address = ", f'rack = "rack-{rack}"\n\\g<0>')
+    cluster.start_nodes(cluster.nodes)
+
+    def are_racks_known():
+        status = cluster.get_status()
+        return all(node["rack"] and node["liveness"] == "up" for node in status["nodes"])
+
+    assert wait_until(are_racks_known, 60)
+
+
 def check_cluster(cluster):
     names = [f"file-{index}" for index in range(20 if IS_CONTROL else 64)]
     for name in names:
         cluster.dataset.write_files({name: 8 * MIB})
+    assign_racks(cluster)
     if violation_count := count_violations(cluster):
         time.sleep(2)
         if cluster.get_status()["health"] == "healthy" or not cluster.run_admin("fsck")[0]:
@@ -44,5 +60,4 @@ run_scenario(
     mounts=1,
     nodes=len(RACKS),
     shards=1,
-    racks=RACKS,
 )

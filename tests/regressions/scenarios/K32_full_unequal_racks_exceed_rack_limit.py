@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Once data fills the smaller of unequal racks, segments have over two columns in the largest one.
 
 --control fills only a third of the capacity.

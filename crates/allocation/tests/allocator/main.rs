@@ -1,5 +1,6 @@
 //! Tests of placement and admission against modelled drives.
 
+mod admission;
 mod grants;
 mod model;
 mod placement;
@@ -7,8 +8,9 @@ mod racks;
 
 use std::time::Duration;
 
+use shinglefs_protocol::cluster::PlaceColumn;
 use shinglefs_protocol::segment::{Lifetime, Stream};
-use shinglefs_protocol::{Error, FileError, Result};
+use shinglefs_protocol::{DriveId, Error, FileError, Result};
 
 use model::{BULK, Model};
 
@@ -19,6 +21,30 @@ const NO_SPACE: Error = Error::File(FileError::NoSpace);
 
 fn is_waiting<T>(result: Result<T>) -> bool {
     matches!(result, Err(Error::NoWritableSegment { .. }))
+}
+
+/// Returns a cluster that is 90% full and has reclaimable zones.
+fn create_model_with_garbage() -> Model {
+    let mut model = Model::new(12, 1, 1000, 6);
+    model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
+    model.shard.maintenance.reclaimable_zone_count = 50;
+    model.shard.maintenance.best_victim_score = 1.0;
+    model
+}
+
+/// Returns the request for one lost column.
+fn create_rebuild_request(sibling_drives: impl IntoIterator<Item = usize>) -> PlaceColumn {
+    PlaceColumn {
+        sibling_drives: Vec::from_iter(
+            sibling_drives
+                .into_iter()
+                .map(|drive| DriveId(drive as u64)),
+        ),
+        excluded_drives: Vec::new(),
+        is_optional: false,
+        is_urgent: false,
+        may_exceed_rack_limit: true,
+    }
 }
 
 fn set_available_zones(model: &mut Model, drives: std::ops::Range<usize>, count: u32) {

@@ -1,4 +1,4 @@
-//! The nodes and the width of new segments and columns, and when writers get `NoSpace`.
+//! The nodes and the width of new segments and columns.
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -61,23 +61,6 @@ fn cluster_fills_to_its_reserve_at_any_rate_and_from_uneven_start() {
     }
 }
 
-/// Returns a cluster that is 90% full and has reclaimable zones.
-fn create_model_with_garbage() -> Model {
-    let mut model = Model::new(12, 1, 1000, 6);
-    model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
-    model.shard.maintenance.reclaimable_zone_count = 50;
-    model.shard.maintenance.best_victim_score = 1.0;
-    model
-}
-
-#[test]
-fn no_space_ends_the_wait_for_a_cleaner_that_makes_nothing_writable() {
-    let mut model = create_model_with_garbage();
-    set_available_zones(&mut model, 0..5, 0);
-    model.advance_time(100 * SECOND);
-    assert_eq!(model.allocate_segment(BULK), Err(NO_SPACE));
-}
-
 #[test]
 fn slow_drives_are_published_only_while_they_are_few() {
     let mut model = Model::new(20, 1, 1000, 7);
@@ -104,9 +87,8 @@ fn segment_has_at_most_two_columns_in_each_of_five_racks() {
         assert!((0..5).all(|rack| drives.iter().filter(|&drive| drive % 5 == rack).count() == 2));
         let lost_drive = drives.pop().unwrap();
         let request = PlaceColumn {
-            sibling_drives: drives.iter().map(|&drive| DriveId(drive as u64)).collect(),
             excluded_drives: vec![DriveId(lost_drive as u64)],
-            is_optional: false,
+            ..create_rebuild_request(drives.iter().copied())
         };
         let destination = model.place_column(&request).unwrap().0 as usize;
         assert!(
@@ -125,14 +107,7 @@ fn rebuild_spreads_over_all_drives_despite_one_blank_drive() {
     let mut column_counts = [0; 120];
     for _ in 0..600 {
         let sibling_nodes = rand::seq::index::sample(&mut generator, 20, 9).into_vec();
-        let request = PlaceColumn {
-            sibling_drives: sibling_nodes
-                .iter()
-                .map(|&node| DriveId(6 * node as u64))
-                .collect(),
-            excluded_drives: Vec::new(),
-            is_optional: false,
-        };
+        let request = create_rebuild_request(sibling_nodes.iter().map(|node| 6 * node));
         let drive = model.place_column(&request).unwrap().0 as usize;
         assert!(!sibling_nodes.contains(&(drive / 6)));
         column_counts[drive] += 1;
@@ -280,11 +255,7 @@ fn starved_repair_gets_zones_although_writers_wait() {
     model.shard.allocation.waiting_request_count = 1;
     model.advance_time(11 * SECOND);
     assert!(is_waiting(model.allocate_segment(BULK)));
-    let request = PlaceColumn {
-        sibling_drives: (1..10).map(DriveId).collect(),
-        excluded_drives: Vec::new(),
-        is_optional: false,
-    };
+    let request = create_rebuild_request(1..10);
     for _ in 0..2 {
         assert!(is_waiting(model.place_column(&request)));
         model.advance_time(SECOND);
@@ -343,49 +314,6 @@ fn reserved_zones_are_not_bound_until_all_nodes_have_reported_a_freed_segment() 
 }
 
 #[test]
-fn small_commits_and_deletions_do_not_defer_no_space() {
-    for is_starved in [false, true] {
-        let mut model = create_model_with_garbage();
-        (model.reports.iter_mut()).for_each(|report| report.empty_zone_count = 1);
-        model.shard.allocation.waiting_request_count = 1;
-        let step_bytes = match is_starved {
-            true => 4096,
-            false => model.map.parameters.max_segment_payload_bytes() / 2,
-        };
-        for _ in 0..7 {
-            assert!(is_waiting(model.allocate_segment(BULK)));
-            model.shard.user_bytes_written += step_bytes;
-            model.shard.live_bytes -= 4096;
-            model.advance_time(7 * SECOND);
-        }
-        let request = GrantStripe {
-            wait_duration: 60 * SECOND,
-            ..model.build_request(BULK, 0)
-        };
-        let available_bytes = model.advance_time(TICK).get_reported_available_bytes();
-        assert_eq!(available_bytes == 0, is_starved);
-        assert_eq!(model.place_request(request) == Err(NO_SPACE), is_starved);
-    }
-}
-
-#[test]
-fn slow_cleaner_beside_a_down_node_causes_no_space_only_after_105_seconds() {
-    let mut model = create_model_with_garbage();
-    model.change_map(|map| map.nodes.get_mut(&NodeId(0)).unwrap().liveness = NodeLiveness::Down);
-    (model.reports.iter_mut()).for_each(|report| report.empty_zone_count = 1);
-    model.shard.allocation.waiting_request_count = 1;
-    for elapsed_seconds in (10..=110).step_by(10) {
-        model.shard.user_bytes_written += 4096;
-        let usage = model.advance_time(10 * SECOND);
-        assert_eq!(
-            usage.is_exhausted,
-            elapsed_seconds > 105,
-            "{elapsed_seconds} s"
-        );
-    }
-}
-
-#[test]
 fn staging_takes_no_zones_that_an_earlier_writer_waits_for() {
     let mut model = create_model_with_garbage();
     set_available_zones(&mut model, 0..10, 0);
@@ -399,32 +327,9 @@ fn staging_takes_no_zones_that_an_earlier_writer_waits_for() {
 }
 
 #[test]
-fn no_space_is_reported_while_the_cleaner_is_stalled_and_a_deletion_ends_that() {
-    let mut model = Model::new(10, 1, 1000, 5);
-    model.shard.live_bytes = model.advance_time(TICK).capacity_bytes / 10 * 9;
-    set_available_zones(&mut model, 0..10, 0);
-    model.shard.maintenance.reclaimable_zone_count = 100;
-    model.shard.maintenance.best_victim_score = 1.0;
-    assert_eq!(
-        model
-            .advance_time(60 * SECOND)
-            .get_reported_available_bytes(),
-        0
-    );
-    assert_eq!(model.allocate_segment(BULK), Err(FileError::NoSpace.into()));
-    model.shard.live_bytes /= 2;
-    assert!(model.advance_time(TICK).get_reported_available_bytes() > 0);
-    assert!(is_waiting(model.allocate_segment(BULK)));
-}
-
-#[test]
 fn reserves_are_granted_by_allocation_class() {
     let mut model = Model::new(10, 1, 1000, 5);
-    let request = PlaceColumn {
-        sibling_drives: (1..10).map(DriveId).collect(),
-        excluded_drives: Vec::new(),
-        is_optional: false,
-    };
+    let request = create_rebuild_request(1..10);
     set_available_zones(&mut model, 0..10, 0);
     assert!(is_waiting(model.allocate_segment(PACKED)));
     for index in 0..15 {
@@ -438,64 +343,15 @@ fn reserves_are_granted_by_allocation_class() {
 #[test]
 fn only_urgent_repair_takes_the_last_zone_from_waiting_writers() {
     let mut model = Model::new(10, 1, 1000, 5);
-    let request = PlaceColumn {
-        sibling_drives: (1..10).map(DriveId).collect(),
-        excluded_drives: Vec::new(),
-        is_optional: false,
-    };
+    let request = create_rebuild_request(1..10);
     model.shard.allocation.waiting_request_count = 1;
     set_available_zones(&mut model, 0..10, 1);
     assert!(is_waiting(model.place_column(&request)));
-    model.change_map(|map| map.drives.get_mut(&DriveId(1)).unwrap().is_failed = true);
+    let request = PlaceColumn {
+        is_urgent: true,
+        ..request
+    };
     assert_eq!(model.place_column(&request), Ok(DriveId(0)));
-}
-
-#[test]
-fn no_space_is_deferred_while_garbage_is_reclaimable_and_follows_narrowing() {
-    let mut model = create_model_with_garbage();
-    set_available_zones(&mut model, 0..4, 0);
-    assert_eq!(model.advance_time(30 * SECOND).writable_segment_count, 0);
-    assert!(is_waiting(model.allocate_segment(BULK)));
-    model.shard.maintenance = Default::default();
-    assert!(is_waiting(model.allocate_segment(BULK)));
-    model.advance_time(4 * SECOND);
-    assert_eq!(model.allocate_segment(BULK).unwrap().len(), 8);
-    set_available_zones(&mut model, 0..5, 0);
-    assert!(!model.allocator.get_report().has_refused_writes);
-    assert_eq!(model.allocate_segment(BULK), Err(NO_SPACE));
-    assert!(model.allocator.get_report().has_refused_writes);
-    assert!(model.allocate_segment(Stream::Survivor(0)).is_ok());
-}
-
-#[test]
-fn wait_on_a_nearly_full_cluster_ends_with_no_space_unless_a_node_is_down() {
-    for is_node_down in [false, true] {
-        let mut model = Model::new(12, 1, 1000, 6);
-        model.shard.live_bytes = model.advance_time(TICK).available_bytes() / 100 * 99;
-        model.shard.maintenance.reclaimable_zone_count = 50;
-        model.shard.maintenance.best_victim_score = 1.0;
-        set_available_zones(&mut model, 0..12, 0);
-        if is_node_down {
-            model.change_map(|map| {
-                map.nodes.get_mut(&NodeId(0)).unwrap().liveness = NodeLiveness::Down
-            });
-        }
-        let request = GrantStripe {
-            wait_duration: 19 * SECOND,
-            ..model.build_request(BULK, 0)
-        };
-        assert_eq!(model.place_request(request) == Err(NO_SPACE), !is_node_down);
-    }
-}
-
-#[test]
-fn full_cluster_returns_no_space_unless_a_deletion_arrives_in_time() {
-    let mut model = Model::new(12, 1, 1000, 6);
-    model.shard.live_bytes = model.advance_time(TICK).available_bytes();
-    model.advance_time(TICK);
-    assert_eq!(model.allocate_segment(BULK), Err(NO_SPACE));
-    model.shard.live_bytes = 0;
-    assert!(model.allocate_segment(BULK).is_ok());
 }
 
 #[test]

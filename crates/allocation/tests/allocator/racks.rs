@@ -1,7 +1,8 @@
 //! The rack limit in bursts, in outages, and when the smaller racks fill.
 
-use shinglefs_protocol::cluster::{NodeLiveness, PlaceColumn};
-use shinglefs_protocol::{DriveId, NodeId};
+use shinglefs_protocol::NodeId;
+use shinglefs_protocol::cluster::{NodeLiveness, NodeMode};
+use shinglefs_protocol::grant::GrantStripe;
 
 use super::*;
 
@@ -68,44 +69,84 @@ fn rack_outage_narrows_segments_only_if_they_can_survive_loss_of_rack() {
 
 #[test]
 fn rack_full_of_garbage_starts_cleaner_and_delays_writers() {
-    let mut model = create_model(&[3, 4, 4, 4, 5]);
-    set_available_zones(&mut model, 0..3, 0);
+    let mut model = create_model(&[4; 5]);
+    set_available_zones(&mut model, 0..4, 0);
     assert_eq!(model.advance_time(TICK).writable_segment_count, 0);
     assert!(is_waiting(model.allocate_segment(BULK)));
 }
 
 #[test]
-fn rack_full_of_live_data_leaves_other_racks_writable() {
-    let mut model = create_model(&[3, 4, 4, 4, 5]);
-    model.shard.live_bytes = 290 * model.map.parameters.max_segment_payload_bytes();
-    set_available_zones(&mut model, 0..3, 0);
-    assert!(model.advance_time(TICK).are_racks_full);
-    let drives = model.allocate_segment(BULK).unwrap();
-    assert_eq!(
-        (drives.len(), count_max_rack_columns(&model, &drives)),
-        (10, 3)
-    );
+fn full_racks_never_cause_a_segment_above_rack_limit() {
+    let mut model = create_model(&[6, 6, 6, 2, 2]);
+    set_available_zones(&mut model, 18..22, 0);
+    assert!(model.advance_time(TICK).is_rack_limited);
+    let request = GrantStripe {
+        wait_duration: 3600 * SECOND,
+        ..model.build_request(BULK, 0)
+    };
+    if let Ok(drives) = model.place_request(request) {
+        assert_eq!(count_max_rack_columns(&model, &drives), 2);
+    }
+    set_available_zones(&mut model, 6..22, 0);
+    let request = GrantStripe {
+        wait_duration: 3600 * SECOND,
+        ..model.build_request(BULK, 1)
+    };
+    assert!(is_waiting(model.place_request(request)));
 }
 
 #[test]
-fn racks_stay_full_while_live_bytes_vary_around_the_threshold() {
-    let mut model = create_model(&[3, 3, 2, 2, 2]);
-    for (segment_count, expected) in [(179, false), (181, true), (175, true), (169, false)] {
-        model.shard.live_bytes = segment_count * model.map.parameters.max_segment_payload_bytes();
-        assert_eq!(model.advance_time(TICK).are_racks_full, expected);
+fn unequal_racks_get_the_width_that_stores_most_within_rack_limit() {
+    for (rack_sizes, expected_width) in [
+        (&[4, 4, 4, 4, 4][..], 10),
+        (&[4, 4, 4, 4, 3], 9),
+        (&[4, 4, 4, 4, 2], 9),
+        (&[5, 4, 4, 4, 3], 8),
+        (&[4, 3, 3, 3, 2], 9),
+        (&[6, 2, 2, 2, 2], 10),
+    ] {
+        let mut model = create_model(rack_sizes);
+        let available_bytes = model.advance_time(TICK).available_bytes();
+        let column_bytes = model.map.parameters.column_payload_bytes();
+        while let Ok(drives) = model.allocate_segment(BULK) {
+            assert_eq!(count_max_rack_columns(&model, &drives), 2);
+            assert_eq!(drives.len(), expected_width, "{rack_sizes:?}");
+            model.shard.live_bytes += (drives.len() as u64 - 2) * column_bytes;
+            model.advance_time(TICK);
+        }
+        let fill = model.shard.live_bytes as f64 / available_bytes as f64;
+        // The rest needs rebalancing, which `simulator::racks` tests.
+        assert!(fill > 0.85, "{rack_sizes:?}: {fill}");
     }
 }
 
 #[test]
-fn only_required_rebuild_exceeds_rack_limit() {
+fn rack_limit_outlasts_a_lost_rack_until_its_nodes_are_drained() {
+    let mut model = create_model(&[4; 5]);
+    for (mode, expected) in [(NodeMode::Active, (8, 2)), (NodeMode::Draining, (10, 3))] {
+        model.change_map(|map| {
+            for info in map.nodes.values_mut().take(4) {
+                (info.liveness, info.mode) = (NodeLiveness::Lost, mode);
+            }
+        });
+        let drives = model.allocate_segment(BULK).unwrap();
+        assert_eq!(
+            (drives.len(), count_max_rack_columns(&model, &drives)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn only_column_without_redundancy_exceeds_rack_limit() {
     let mut model = create_model(&[3; 5]);
-    set_available_zones(&mut model, 0..3, 0);
-    for is_optional in [false, true] {
+    (model.reports[..3].iter_mut()).for_each(|report| report.empty_zone_count = 0);
+    model.advance_time(TICK);
+    for may_exceed_rack_limit in [true, false] {
         let request = PlaceColumn {
-            sibling_drives: [0, 3, 4, 6, 7, 9, 10, 12, 13].map(DriveId).into(),
-            excluded_drives: Vec::new(),
-            is_optional,
+            may_exceed_rack_limit,
+            ..create_rebuild_request([0, 3, 4, 6, 7, 9, 10, 12, 13])
         };
-        assert_eq!(is_waiting(model.place_column(&request)), is_optional);
+        assert_eq!(model.place_column(&request).is_ok(), may_exceed_rack_limit);
     }
 }

@@ -75,7 +75,9 @@ impl NodeRecord {
     pub fn has_working_metadata_drive(&self) -> bool {
         matches!(
             self.metadata_drive_fault,
-            None | Some(MetadataDriveFault::DamagedLabel)
+            None | Some(
+                MetadataDriveFault::DamagedLabel | MetadataDriveFault::UnusableLogMark { .. }
+            )
         )
     }
 }

@@ -26,6 +26,10 @@ const MAX_HEALTHY_WAIT: Duration = Duration::from_secs(2);
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(3);
 const CHECK_ACTION: &str =
     "Stop no node and erase no drive until the check ends: `shinglefs wait-healthy`.";
+const SPACE_ACTION: &str = "Delete files or add drives. See operations/space.md.";
+const RACK_ACTION: &str = "Add drives to the smallest racks, replace or `shinglefs drain` their lost nodes, or delete files. See operations/space.md.";
+/// The rack limit gets a notice if it costs more than this part of the capacity.
+const MAX_UNREPORTED_OVERHEAD_DIVISOR: u64 = 10;
 
 pub(super) struct HealthCheck<'a> {
     /// Complete, except for its health and its problems.
@@ -251,6 +255,9 @@ impl HealthCheck<'_> {
                     "Format or replace {location}, one node at a time. See operations/drives.md."
                 )
             }
+            MetadataDriveFault::UnusableLogMark { .. } => format!(
+                "Make the directory of the log marks on {node} private and writable, and restart the node. See replication.md."
+            ),
             MetadataDriveFault::Hung { .. } => {
                 format!("Check the cable of {location}, and replace the drive if this lasts.")
             }
@@ -519,32 +526,54 @@ impl HealthCheck<'_> {
     fn check_racks(&self, mut problems: Problems) {
         let (usage, width) = (&self.status.usage, self.writable_nodes.full_width);
         let count = usage.sum_shards(|shard| shard.maintenance.rack_violation_segment_count);
-        let description = format!("{count} segments have too many columns in one rack");
-        if count > 0 && usage.are_racks_full {
-            problems.add_problem(
-                match self.writable_nodes.is_rack_tolerant() {
-                    true => Health::Degraded,
-                    false => Health::Healthy,
-                },
-                format!("{description}, because the smaller racks are full"),
-                "Add drives to the smaller racks, or delete files. Until then, the loss of a rack loses data.",
-            );
-        } else if count > 0 {
+        if count > 0 {
             problems.add_problem(
                 Health::Degraded,
-                description,
-                "Stop no whole rack until the columns have moved: `shinglefs wait-healthy`.",
+                format!("{count} segments have too many columns in one rack"),
+                match usage.is_below_lower_watermark() {
+                    true => "Stop no whole rack. The columns move once there is space: add drives to the smallest racks, or delete files. See operations/space.md.",
+                    false => "Stop no whole rack until the columns have moved: `shinglefs wait-healthy`.",
+                },
+            );
+        }
+        if usage.rack_limited_bytes > usage.capacity_bytes / MAX_UNREPORTED_OVERHEAD_DIVISOR {
+            problems.add_problem(
+                Health::Healthy,
+                format!("the racks are unequal, so {} bytes of the drives' capacity do not fit within the rack limit", usage.rack_limited_bytes),
+                RACK_ACTION,
             );
         }
         let nodes = self.status.map.nodes.values();
         let rack_count = BTreeSet::from_iter(nodes.filter_map(|info| info.rack.as_ref())).len();
-        if rack_count * PARITY_COLUMN_COUNT >= width && !self.writable_nodes.is_rack_tolerant() {
-            let limit = self.writable_nodes.rack_rule.get_limit(width);
+        if rack_count * PARITY_COLUMN_COUNT >= width
+            && self.writable_nodes.rack_rule.get_limit().is_none()
+        {
+            let limit = self.writable_nodes.get_columns_per_rack(width);
             problems.add_problem(
                 Health::Healthy,
                 format!("some of the {rack_count} racks have under two usable nodes, so others hold up to {limit} columns of a segment"),
                 "Add nodes to the smallest racks. Until then, the loss of a rack loses data.",
             );
+        }
+    }
+
+    /// Returns why no segment is writable although bytes are available, and the operator's action.
+    fn explain_space_wait(&self) -> (&'static str, &'static str) {
+        let usage = &self.status.usage;
+        if self.writable_nodes.absent_node_count > 0 {
+            (
+                "the empty zones are on absent nodes",
+                "Start those nodes, run `shinglefs maintenance off` or `shinglefs drain` for them, or delete files. See operations/space.md.",
+            )
+        } else if !usage.slow_drives.is_empty() {
+            (
+                "the cleaner depends on slow drives",
+                "Repair or `shinglefs drain` the slow drives, or delete files. See operations/space.md.",
+            )
+        } else if usage.is_rack_limited {
+            ("a rack has no empty zone", RACK_ACTION)
+        } else {
+            ("the cleaner is behind", SPACE_ACTION)
         }
     }
 
@@ -557,7 +586,10 @@ impl HealthCheck<'_> {
                 "Start nodes, end their maintenance, or add drives to them.",
             );
         }
-        let action = "Delete files or add drives. See operations/space.md.";
+        let action = match usage.is_rack_limited {
+            true => RACK_ACTION,
+            false => SPACE_ACTION,
+        };
         let known_shards = (usage.shards.iter())
             .filter(|report| !self.status.unknown_shards.contains(&report.shard));
         for report in known_shards {
@@ -580,10 +612,11 @@ impl HealthCheck<'_> {
                     allocation.waiting_request_count,
                     allocation.longest_wait.as_secs(),
                 );
+                let (cause, action) = self.explain_space_wait();
                 problems.add_problem(
                     Health::Degraded,
                     format!(
-                        "{count} writes to the {shard} have waited up to {seconds} s for space"
+                        "{count} writes to the {shard} have waited up to {seconds} s for space, because {cause}"
                     ),
                     action,
                 );

@@ -2,17 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, DriveInfo};
+use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, DriveInfo, ShardReport};
 use shinglefs_protocol::{
     DriveId, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT,
 };
 
 use crate::racks::{RackRule, group_by_rack};
 
-/// Above this fill of the racks that limit placement, the cleaner cannot keep space in them.
-const MAX_RACK_FILL: f64 = 0.9;
-/// Full racks stay so down to this fill. Otherwise each checkpoint would start and undo moves.
-const MIN_FULL_RACK_FILL: f64 = 0.85;
 /// The share of the capacity that stays free, so that the cleaner always has a net yield.
 const MIN_RESERVE_FRACTION: f64 = 0.04;
 /// The cleaner keeps one segment in this many writable.
@@ -20,15 +16,19 @@ const TARGET_CAPACITY_DIVISOR: u64 = 512;
 /// On small drives it keeps this many zones each, which a burst at the drives' full rate fills in 5 s.
 const TARGET_ZONES_PER_DRIVE: u64 = 4;
 
-/// Returns how many segments of `width` columns on distinct nodes fit into `node_zone_counts`.
+/// Returns how many segments of `width` columns on distinct nodes fit into `zone_counts`, with at most
+/// `rack_limit` columns in each rack.
 ///
-/// `n` segments fit if and only if the nodes offer `n * width` zones, counting at most `n` each.
-pub(crate) fn count_segments(node_zone_counts: &[u64], width: usize) -> u64 {
-    count_segments_in_racks(&[node_zone_counts.to_vec()], width, width.max(1))
-}
-
-/// Like [`count_segments`], with at most `rack_limit` columns in each of `racks`.
-pub(crate) fn count_segments_in_racks(racks: &[Vec<u64>], width: usize, rack_limit: usize) -> u64 {
+/// `n` segments fit if and only if the racks offer `n * width` zones, counting at most `n` of each node
+/// and `n * rack_limit` of each rack.
+pub(crate) fn count_segments(
+    map: &ClusterMap,
+    zone_counts: &BTreeMap<NodeId, u64>,
+    width: usize,
+    rack_limit: Option<usize>,
+) -> u64 {
+    let racks = group_by_rack(map, zone_counts.iter().map(|(&node, &count)| (node, count)));
+    let rack_limit = rack_limit.unwrap_or(MAX_COLUMN_COUNT);
     let width = width.max(1) as u64;
     let (mut low, mut high) = (0, racks.iter().flatten().sum::<u64>() / width);
     while low < high {
@@ -53,71 +53,75 @@ pub(crate) fn list_counted_drives(map: &ClusterMap) -> impl Iterator<Item = (Dri
     })
 }
 
-fn list_node_zone_counts(map: &ClusterMap) -> Vec<u64> {
-    count_node_zones(map).into_values().collect()
-}
-
-fn count_node_zones(map: &ClusterMap) -> BTreeMap<NodeId, u64> {
-    let mut node_zone_counts = BTreeMap::<NodeId, u64>::new();
-    for (_, drive) in list_counted_drives(map) {
-        *node_zone_counts.entry(drive.node).or_default() += u64::from(drive.zone_count);
+pub(crate) fn count_node_zones<'a>(
+    drives: impl Iterator<Item = (DriveId, &'a DriveInfo)>,
+) -> BTreeMap<NodeId, u64> {
+    let mut zone_counts = BTreeMap::<NodeId, u64>::new();
+    for (_, drive) in drives {
+        *zone_counts.entry(drive.node).or_default() += u64::from(drive.zone_count);
     }
-    node_zone_counts
+    zone_counts
 }
 
-/// Returns the column count of a full-width segment: the one that stores the most file bytes.
+fn count_data_zones(
+    map: &ClusterMap,
+    zone_counts: &BTreeMap<NodeId, u64>,
+    width: usize,
+    rack_limit: Option<usize>,
+) -> u64 {
+    count_segments(map, zone_counts, width, rack_limit) * (width - PARITY_COLUMN_COUNT) as u64
+}
+
+/// Returns the column count at which `zone_counts` store the most file bytes within `rack_limit`.
 ///
-/// That is ten, or the node count if it is lower, unless a small node would be in every segment.
-/// Otherwise one lost drive of two would halve the capacity of a cluster of ten nodes.
-pub fn compute_full_width(map: &ClusterMap) -> usize {
-    let zone_counts = list_node_zone_counts(map);
-    let count_data_zones =
-        |&width: &usize| count_segments(&zone_counts, width) * (width - PARITY_COLUMN_COUNT) as u64;
+/// That is ten, or the node count if it is lower, unless a small node or rack would limit the number of
+/// such segments. Otherwise one lost drive of two would halve the capacity of a cluster of ten nodes.
+pub(crate) fn select_width(
+    map: &ClusterMap,
+    zone_counts: &BTreeMap<NodeId, u64>,
+    rack_limit: Option<usize>,
+) -> usize {
     (MIN_COLUMN_COUNT..=MAX_COLUMN_COUNT)
-        .max_by_key(count_data_zones)
+        .max_by_key(|&width| count_data_zones(map, zone_counts, width, rack_limit))
         .expect("the range is not empty")
 }
 
-/// The size of the drives that are neither lost nor draining.
+/// What fits within the rack limit on the drives that are neither lost nor draining.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Capacity {
     pub segment_count: u64,
-    /// The segments that fit within the rack limit.
-    rack_limited_segment_count: u64,
-    /// Whether a segment within the rack limit survives the loss of a rack.
-    tolerates_rack_loss: bool,
     /// File bytes in one full-width segment.
     pub segment_bytes: u64,
-    pub reserved_bytes: u64,
+    /// See `ClusterUsage::rack_limited_bytes`.
+    pub rack_limited_bytes: u64,
+    zone_count: u64,
+    /// For the cleaner and for repair.
+    reserved_zone_count: u64,
+    drive_count: u64,
 }
 
 impl Capacity {
     pub fn from_map(map: &ClusterMap, get_reserved_zone_count: impl Fn(DriveId) -> u32) -> Self {
-        let (zone_counts, width) = (list_node_zone_counts(map), compute_full_width(map));
+        let zone_counts = count_node_zones(list_counted_drives(map));
+        let rack_limit = RackRule::new(map).get_limit();
+        let width = select_width(map, &zone_counts, rack_limit);
         if zone_counts.len() < width {
             return Self::default();
         }
-        // One more zone per drive covers the partly written segments.
-        let reserved_zone_count: u64 = list_counted_drives(map)
-            .map(|(id, _)| u64::from(get_reserved_zone_count(id)) + 1)
-            .sum();
-        let reserve_fraction = (reserved_zone_count as f64
-            / zone_counts.iter().sum::<u64>() as f64)
-            .clamp(MIN_RESERVE_FRACTION, 1.0);
-        let segment_count = count_segments(&zone_counts, width);
-        let segment_bytes =
-            (width - PARITY_COLUMN_COUNT) as u64 * map.parameters.column_payload_bytes();
-        let rack_limit = RackRule::new(map).get_limit(width);
+        let column_bytes = map.parameters.column_payload_bytes();
+        let count_bytes = |width, rack_limit| {
+            count_data_zones(map, &zone_counts, width, rack_limit) * column_bytes
+        };
         Self {
-            segment_count,
-            rack_limited_segment_count: count_segments_in_racks(
-                &group_by_rack(map, count_node_zones(map)),
-                width,
-                rack_limit,
-            ),
-            tolerates_rack_loss: rack_limit <= PARITY_COLUMN_COUNT,
-            segment_bytes,
-            reserved_bytes: ((segment_count * segment_bytes) as f64 * reserve_fraction) as u64,
+            segment_count: count_segments(map, &zone_counts, width, rack_limit),
+            segment_bytes: (width - PARITY_COLUMN_COUNT) as u64 * column_bytes,
+            rack_limited_bytes: count_bytes(select_width(map, &zone_counts, None), None)
+                - count_bytes(width, rack_limit),
+            zone_count: zone_counts.values().sum(),
+            reserved_zone_count: list_counted_drives(map)
+                .map(|(id, _)| u64::from(get_reserved_zone_count(id)))
+                .sum(),
+            drive_count: list_counted_drives(map).count() as u64,
         }
     }
 
@@ -125,19 +129,24 @@ impl Capacity {
         self.segment_count * self.segment_bytes
     }
 
-    pub fn usable_bytes(&self) -> u64 {
-        self.total_bytes() - self.reserved_bytes
+    /// Returns [`shinglefs_protocol::cluster::ClusterUsage::reserved_bytes`].
+    pub fn compute_reserved_bytes(&self, shards: &[ShardReport], copy_zone_count: u32) -> u64 {
+        let get_reserved_fraction = |extra_zone_count: u64| {
+            (self.reserved_zone_count + extra_zone_count) as f64 / self.zone_count.max(1) as f64
+        };
+        let to_bytes = |fraction: f64| (self.total_bytes() as f64 * fraction) as u64;
+        // One more zone per drive covers the partly written segments.
+        let min_fraction = get_reserved_fraction(self.drive_count).max(MIN_RESERVE_FRACTION);
+        let unreclaimable_bytes: u64 = (shards.iter())
+            .map(|shard| shard.maintenance.unreclaimable_bytes)
+            .sum();
+        (to_bytes(get_reserved_fraction(copy_zone_count.into())) + unreclaimable_bytes)
+            .clamp(to_bytes(min_fraction.min(1.0)), self.total_bytes())
     }
 
-    /// See `ClusterUsage::are_racks_full`. A limit that protects no data never restricts the space.
-    pub fn are_racks_full(&self, live_bytes: u64, were_racks_full: bool) -> bool {
-        let max_fill = match were_racks_full {
-            true => MIN_FULL_RACK_FILL,
-            false => MAX_RACK_FILL,
-        };
-        let limited_bytes = self.rack_limited_segment_count * self.segment_bytes;
-        limited_bytes + self.reserved_bytes / 2 < self.total_bytes()
-            && (!self.tolerates_rack_loss || live_bytes as f64 > max_fill * limited_bytes as f64)
+    /// Returns the most live bytes that fit while the reserve is at its minimum.
+    pub fn usable_bytes(&self) -> u64 {
+        self.total_bytes() - self.compute_reserved_bytes(&[], 0)
     }
 
     /// Returns the writable segments to maintain. They take at most a fifth of the free space, because

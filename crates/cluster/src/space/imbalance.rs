@@ -3,10 +3,10 @@
 //! Writers avoid slow nodes, so empty zones collect there. Moving a sealed column to such a node
 //! frees a zone elsewhere, needs no reserve, and delays no writer however long it takes (I13).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shinglefs_protocol::cluster::{ClusterUsage, MoveDestination, NodeSpace, ShardReport};
+use shinglefs_protocol::cluster::{ClusterUsage, MoveDestination, ShardReport};
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::{DriveId, ShardId};
 
@@ -24,14 +24,18 @@ pub(super) fn list_move_destinations(
     usage: &ClusterUsage,
     elapsed: Duration,
 ) -> (Vec<MoveDestination>, BTreeSet<DriveId>) {
-    let list_counts = |get_count: fn(&NodeSpace) -> u32| {
-        Vec::from_iter(usage.nodes.values().map(|node| u64::from(get_count(node))))
-    };
-    let empty_counts = list_counts(|node| node.empty_zone_count);
-    let mean_empty_fraction = empty_counts.iter().sum::<u64>() as f64
-        / list_counts(|node| node.zone_count).iter().sum::<u64>() as f64;
+    let empty_counts = BTreeMap::from_iter(
+        (usage.nodes.iter()).map(|(&node, space)| (node, u64::from(space.empty_zone_count))),
+    );
+    let zone_counts = usage.nodes.values().map(|node| u64::from(node.zone_count));
+    let mean_empty_fraction =
+        empty_counts.values().sum::<u64>() as f64 / zone_counts.sum::<u64>() as f64;
+    let (width, rack_limit) = (
+        space.nodes.get_min_width(0),
+        space.nodes.rack_rule.get_limit(),
+    );
     // A segment takes one zone of a node, so those beyond this are stranded.
-    let max_usable_count = count_segments(&empty_counts, space.nodes.get_min_width(0)) + 1;
+    let max_usable_count = count_segments(&space.map, &empty_counts, width, rack_limit) + 1;
     let has_deficit = usage.writable_segment_count < usage.target_writable_segment_count;
     let turn = elapsed.as_secs() / TURN_DURATION.as_secs();
     let (mut destinations, mut underfilled_drives) = (Vec::new(), BTreeSet::new());

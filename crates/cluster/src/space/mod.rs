@@ -16,11 +16,9 @@ use shinglefs_protocol::{DriveId, NodeId};
 use tokio::time::Instant;
 
 use crate::WritableNodes;
-use crate::racks::group_by_rack;
-pub use capacity::compute_full_width;
-pub(crate) use capacity::list_counted_drives;
-use capacity::{Capacity, count_segments_in_racks};
-use exhaustion::{EXHAUSTION_TIMEOUT, ExhaustionTimer};
+use capacity::{Capacity, count_segments};
+pub(crate) use capacity::{count_node_zones, list_counted_drives, select_width};
+use exhaustion::ExhaustionDetector;
 use reserve::{RepairTimer, can_refill_reserve};
 
 /// Below this, a copy that opens two destinations could take the last of the cleaner's reserve.
@@ -37,7 +35,7 @@ pub struct SpaceTracker {
     /// `None` if the map or a reserve has changed.
     capacity: Option<Capacity>,
     usage: Arc<ClusterUsage>,
-    exhaustion: ExhaustionTimer,
+    exhaustion: ExhaustionDetector,
     repair: RepairTimer,
     start_time: Instant,
     /// Of `usage`.
@@ -60,7 +58,7 @@ impl SpaceTracker {
             capacity: None,
             flapping_nodes: BTreeSet::new(),
             usage,
-            exhaustion: ExhaustionTimer::new(now),
+            exhaustion: ExhaustionDetector::new(now),
             repair: RepairTimer::new(now),
             start_time: now,
             update_time: now,
@@ -121,7 +119,11 @@ impl SpaceTracker {
             slow_drives::list_slow_drives(&self.map, &readable_reports, &self.flapping_nodes);
         let mut usage = ClusterUsage {
             capacity_bytes: capacity.total_bytes(),
-            reserved_bytes: capacity.reserved_bytes,
+            reserved_bytes: capacity.compute_reserved_bytes(
+                &shards,
+                sum_drives(|report| report.metadata_copy_zone_count),
+            ),
+            rack_limited_bytes: capacity.rack_limited_bytes,
             live_bytes: shards.iter().map(|shard| shard.live_bytes).sum(),
             inode_count: shards.iter().map(|shard| shard.inode_count).sum(),
             are_open_zones_scarce: 2 * sum_drives(|report| report.open_zone_count)
@@ -138,28 +140,27 @@ impl SpaceTracker {
             median_seconds_per_byte,
             ..ClusterUsage::default()
         };
-        usage.are_racks_full = capacity.are_racks_full(usage.live_bytes, self.usage.are_racks_full);
-        usage.writable_segment_count =
+        let (writable_count, unlimited_count) =
             self.count_available_segments(&usage, AllocationClass::Foreground);
+        usage.writable_segment_count = writable_count;
         usage.target_writable_segment_count =
             capacity.compute_target(usage.live_bytes, self.map.drives.len());
+        usage.is_rack_limited = writable_count < usage.target_writable_segment_count
+            && unlimited_count >= usage.target_writable_segment_count;
         usage.is_reserve_low = usage.writable_segment_count == 0
-            && self.count_available_segments(&usage, AllocationClass::Clean)
+            && self
+                .count_available_segments(&usage, AllocationClass::Clean)
+                .0
                 < LOW_RESERVE_SEGMENT_COUNT;
         (usage.move_destinations, usage.underfilled_drives) =
             imbalance::list_move_destinations(self, &usage, now - self.start_time);
         let has_faulty_node = self.nodes.absent_node_count > 0 || !usage.slow_drives.is_empty();
-        usage.space_timeout = (self.exhaustion).update_timeout(
+        usage.is_exhausted = self.exhaustion.update_state(
             &usage,
-            is_complete,
-            has_faulty_node,
+            !is_complete || has_faulty_node,
             capacity.segment_bytes,
             now,
         );
-        let has_refused_writes =
-            (usage.shards.iter()).any(|shard| shard.allocation.has_refused_writes);
-        usage.is_exhausted = (usage.space_timeout)
-            .is_some_and(|timeout| timeout <= EXHAUSTION_TIMEOUT || has_refused_writes);
         // A busy cleaner would otherwise take every zone that it frees.
         let is_cleaning = usage.sum_shards(|shard| {
             shard.maintenance.cleaning_task_count + shard.maintenance.pending_reset_count
@@ -192,21 +193,22 @@ impl SpaceTracker {
         })
     }
 
-    fn count_available_segments(&self, usage: &ClusterUsage, class: AllocationClass) -> u64 {
-        let nodes = self.nodes.drives.keys();
-        let zone_counts = nodes.map(|&node| (node, u64::from(usage.count_fast_zones(node, class))));
-        let (racks, width) = (
-            group_by_rack(&self.map, zone_counts),
-            self.nodes.get_width(),
-        );
-        let rack_limit = match usage.are_racks_full {
-            true => width,
-            false => self.nodes.get_rack_limit(width),
-        };
+    /// Returns the segments that `class` could open within the rack limit, and without it.
+    fn count_available_segments(&self, usage: &ClusterUsage, class: AllocationClass) -> (u64, u64) {
+        let zone_counts = (self.nodes.drives.keys())
+            .map(|&node| (node, u64::from(usage.count_fast_zones(node, class))))
+            .collect();
         let slow_nodes = (self.nodes.drives.values())
             .filter(|drives| drives.iter().any(|drive| usage.slow_drives.contains(drive)));
+        let width = self.nodes.get_width();
         let min_width = self.nodes.get_min_width(slow_nodes.count());
-        (count_segments_in_racks(&racks, min_width, rack_limit) * min_width as u64)
-            .div_ceil(width as u64)
+        let count_full_segments = |rack_limit| {
+            let count = count_segments(&self.map, &zone_counts, min_width, rack_limit);
+            (count * min_width as u64).div_ceil(width as u64)
+        };
+        (
+            count_full_segments(self.nodes.rack_rule.get_limit()),
+            count_full_segments(None),
+        )
     }
 }

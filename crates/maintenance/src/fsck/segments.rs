@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use shinglefs_cluster::{ClusterClient, RackRule, WritableNodes};
+use shinglefs_cluster::{ClusterClient, RackRule};
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::loss::ColumnLoss;
@@ -56,12 +56,7 @@ impl SegmentCheck {
         check.add_suspects(find_shared_zones(&segments));
         let rack_violations = find_rack_violations(&map, &segments);
         check.rack_violation_segment_count = rack_violations.len() as u64;
-        if !rack_violations.is_empty()
-            && (WritableNodes::new(&map).is_rack_tolerant()
-                || !cluster.fetch_usage().await.are_racks_full)
-        {
-            check.add_suspects(rack_violations);
-        }
+        check.add_suspects(rack_violations);
         let mut mapped_bytes = BTreeMap::<InodeId, u64>::new();
         let mut listings = stream::iter(segments)
             .map(|segment| list_extents(cluster, segment))
@@ -255,11 +250,11 @@ async fn inspect_drive(
 
 fn find_rack_violations(map: &ClusterMap, segments: &[Segment]) -> Vec<String> {
     let rule = RackRule::new(map);
-    (segments.iter().map(|segment| &segment.layout))
-        .filter(|layout| rule.find_excess_columns(layout) != 0)
-        .map(|layout| {
-            let limit = rule.get_limit(layout.columns.len());
-            format!("{} has more than {limit} columns in one rack", layout.id)
+    (segments.iter())
+        .filter(|segment| rule.is_violated_by(segment))
+        .map(|segment| {
+            let id = segment.layout.id;
+            format!("{id} has more than {PARITY_COLUMN_COUNT} columns in one rack")
         })
         .collect()
 }

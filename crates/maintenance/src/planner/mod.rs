@@ -270,11 +270,11 @@ impl Planner {
             has_writable_segment: self.usage.writable_segment_count > 0,
             is_space_scarce: self.usage.is_below_lower_watermark(),
             has_faulty_node,
-            needs_tail: (has_faulty_node || self.usage.has_ample_available_space())
-                && self.usage.writable_segment_count == 0
+            needs_tail: self.usage.writable_segment_count == 0
                 && (self.has_waiting_writer() || self.has_stalled_writer()),
             is_stalled: self.is_stalled() && self.usage.writable_segment_count == 0,
             is_idle: self.is_idle(),
+            has_waiting_writer: self.has_waiting_writer(),
             idle_segments: self.leader.list_idle_segments(),
             get_history: &|segment| self.tasks.get_history(Subject::Segment(segment)),
         };
@@ -286,7 +286,7 @@ impl Planner {
                 input.has_faulty_node,
                 input.is_stalled,
                 input.needs_tail,
-                self.usage.are_racks_full,
+                self.usage.is_rack_limited,
             ],
             time: Instant::now(),
         };

@@ -45,6 +45,8 @@ struct Record {
     /// `None` while a task runs.
     retry_time: Option<Instant>,
     failure_count: u32,
+    /// See [`TaskHistory::space_failure_count`].
+    space_failure_count: u32,
     /// Whether the last failure was that of a rebuild without a zone.
     lacks_zone: bool,
 }
@@ -74,6 +76,7 @@ impl TaskTable {
             .map_or_else(TaskHistory::default, |record| TaskHistory {
                 is_blocked: record.retry_time.is_none_or(|time| Instant::now() < time),
                 failure_count: record.failure_count,
+                space_failure_count: record.space_failure_count,
             })
     }
 
@@ -124,6 +127,8 @@ impl TaskTable {
                 let failure_count = record.failure_count + 1;
                 tracing::warn!(?kind, ?subject, failure_count, %error, "a maintenance task failed");
                 record.failure_count = failure_count;
+                record.space_failure_count +=
+                    u32::from(matches!(error, Error::NoWritableSegment { .. }));
                 max_backoff.min(MIN_BACKOFF * (1 << (failure_count - 1).min(16)))
             }
         };

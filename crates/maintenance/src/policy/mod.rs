@@ -2,6 +2,7 @@
 
 pub mod cleaning;
 pub(crate) mod layout;
+mod overhead;
 pub(crate) mod rebalance;
 pub mod repair;
 pub mod survey;

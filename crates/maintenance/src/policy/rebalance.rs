@@ -20,8 +20,6 @@ pub fn select_move<'a>(
         let faults = ColumnFaults::new(segment, topology);
         segment.state == SegmentState::Sealed && faults.is_transient() && !faults.is_unreadable()
     };
-    // The zones of the larger racks would otherwise be stranded.
-    let may_exceed_rack_limit = usage.are_racks_full && usage.is_below_lower_watermark();
     let rack_rule = topology.get_rack_rule();
     let mut candidates = Vec::new();
     for segment in segments.filter(is_movable) {
@@ -30,8 +28,7 @@ pub fn select_move<'a>(
                 && !usage.underfilled_drives.contains(&drive)
                 && !usage.slow_drives.contains(&drive)
                 && topology.can_receive_column(destination_node, segment, column)
-                && (may_exceed_rack_limit
-                    || rack_rule.can_move_column(&segment.layout, column, destination.drive))
+                && rack_rule.can_move_column(&segment.layout, column, destination.drive)
                 && let Some(space) = topology
                     .find_node(drive)
                     .and_then(|node| usage.nodes.get(&node))

@@ -135,17 +135,19 @@ fn list_columns(bits: u16) -> impl Iterator<Item = u8> {
     (0..u16::BITS as u8).filter(move |column| bits >> column & 1 == 1)
 }
 
-/// All columns are intact, so without a destination the segment stays as it is.
+/// Moves a column, or copies the segment to a narrower one if no rack within the limit can take it.
+/// All columns are intact, so without writable space the segment stays as it is.
 fn select_rack_repair(
     segment: &Segment,
     faults: ColumnFaults,
     topology: &Topology,
+    has_writable_segment: bool,
 ) -> Option<Repair> {
-    let column = list_columns(faults.rack_excess).find(|&column| {
-        !topology.are_racks_full && topology.has_rack_destination(segment, column)
-    })?;
-    Some(Repair {
-        column: Some(column),
+    let column = list_columns(faults.rack_excess)
+        .find(|&column| topology.has_rack_destination(segment, column));
+    let can_evacuate = faults.rack_excess != 0 && has_writable_segment && !segment.is_uncopyable();
+    (column.is_some() || can_evacuate).then_some(Repair {
+        column,
         is_urgent: false,
     })
 }
@@ -162,7 +164,7 @@ pub fn select_repair(
     failure_count: u32,
 ) -> Option<Repair> {
     if faults.is_transient() && faults.unreadable == 0 {
-        return select_rack_repair(segment, faults, topology);
+        return select_rack_repair(segment, faults, topology, has_writable_segment);
     }
     // An intact column is copied, so its drain need not wait for the absent ones.
     if faults.is_unreadable()
@@ -187,7 +189,8 @@ pub fn select_repair(
         });
     }
     let is_unprotected = faults.count_erasures() >= PARITY_COLUMN_COUNT;
-    let is_urgent = is_unprotected && faults.lost != 0;
+    // The failure of a node with two columns erases both, which is as if two were lost.
+    let is_urgent = is_unprotected && faults.lost != 0 || faults.shared_node_count > 0;
     let overdue = if is_unprotected && faults.recently_down == 0 {
         faults.overdue
     } else {
@@ -216,7 +219,12 @@ pub fn select_repair(
     let can_evacuate = (!faults.is_pinned || column.is_none())
         && utilization.is_some_and(|value| has_writable_segment || topology.has_yield(value));
     let is_mostly_dead = utilization.is_some_and(|value| value < MAX_EVACUATION_UTILIZATION);
+    let is_drain_rack_limited = column.is_some_and(|column| {
+        (faults.draining & !faults.lost) >> column & 1 == 1
+            && topology.is_move_rack_limited(segment, column)
+    });
     let prefers_evacuation = match failure_count {
+        _ if is_drain_rack_limited && failure_count.is_multiple_of(2) => true,
         // Without any intact column, a rebuild would mostly write placeholders.
         0 if faults.count_erasures() == segment.layout.columns.len() => true,
         // A copy frees the segment, to which the copies of the metadata still refer.
@@ -234,8 +242,8 @@ pub fn select_repair(
 
 #[cfg(test)]
 mod tests {
-    use shinglefs_protocol::NodeId;
     use shinglefs_protocol::cluster::{ClusterMap, NodeLiveness, NodeMode};
+    use shinglefs_protocol::{DriveId, NodeId};
 
     use super::*;
     use crate::policy::test_fixture::{create_map, create_segment, set_liveness};
@@ -370,6 +378,38 @@ mod tests {
             assert_eq!(
                 select_repair(&segment, faults, &topology, true, failure_count),
                 create_repair(Some(3), false)
+            );
+        }
+    }
+
+    #[test]
+    fn repair_of_two_columns_on_one_node_is_urgent() {
+        for is_draining in [false, true] {
+            let mut map = create_map(12);
+            let info = map.drives.get_mut(&DriveId(3)).unwrap();
+            (info.node, info.is_draining) = (NodeId(0), is_draining);
+            assert_eq!(
+                select_test_repair(&map, &[], &create_segment(1, 10, 0.9)),
+                create_repair(Some(3), true)
+            );
+        }
+    }
+
+    #[test]
+    fn drain_narrows_segment_if_rack_limit_leaves_no_node() {
+        // The segment has two columns in each rack, but the spare nodes are all in the first.
+        for (draining_node, expected_column) in [(0, Some(0)), (1, None)] {
+            let mut map = create_map(12);
+            for (node, info) in &mut map.nodes {
+                info.rack = Some(if node.0 < 10 { node.0 % 5 } else { 0 }.to_string());
+            }
+            // A lost node in the second rack keeps the limit in force.
+            map.nodes.get_mut(&NodeId(11)).unwrap().rack = Some("1".into());
+            set_liveness(&mut map, &[11], NodeLiveness::Lost);
+            map.nodes.get_mut(&NodeId(draining_node)).unwrap().mode = NodeMode::Draining;
+            assert_eq!(
+                select_test_repair(&map, &[], &create_segment(1, 10, 0.9)),
+                create_repair(expected_column, false)
             );
         }
     }

@@ -9,6 +9,7 @@ use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stre
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, SegmentId};
 
 use super::cleaning::{scale_age, score_urgent_victim, score_victim};
+use super::overhead::Overhead;
 use super::repair::{ColumnFaults, Repair, select_repair};
 use super::topology::Topology;
 
@@ -34,11 +35,13 @@ pub struct SurveyInput<'a> {
     pub has_faulty_node: bool,
     /// Whether nothing is writable, and no shard has copied or released anything for a while.
     pub is_stalled: bool,
-    /// Whether a mount waits for a segment of the shard beside a faulty node, or although much space is
-    /// available. It then takes any tail. A long wait on another shard counts too.
+    /// Whether nothing is writable, and a mount waits for a segment of the shard. It then takes any tail.
+    /// A long wait on another shard counts too.
     pub needs_tail: bool,
     /// Whether mounts have stopped writing to the shard.
     pub is_idle: bool,
+    /// Whether a mount waits for a segment of the shard.
+    pub has_waiting_writer: bool,
     /// The open segments that no writer is using.
     pub idle_segments: BTreeSet<SegmentId>,
     pub get_history: &'a (dyn Fn(SegmentId) -> TaskHistory + Sync),
@@ -49,6 +52,8 @@ pub struct TaskHistory {
     /// A task is running, or the backoff after a failed one has not ended.
     pub is_blocked: bool,
     pub failure_count: u32,
+    /// The failures for lack of a destination.
+    pub space_failure_count: u32,
 }
 
 #[derive(Default)]
@@ -56,13 +61,13 @@ pub struct Survey {
     pub report: MaintenanceReport,
     /// Scores and segments, best first.
     pub victims: VecDeque<(f64, SegmentId)>,
-    /// Staging and narrow segments to rewrite at full width.
+    /// Staging, narrow and too wide segments to rewrite at full width.
     pub conversions: VecDeque<SegmentId>,
     pub urgent_rebuilds: VecDeque<(SegmentId, Repair)>,
     pub rebuilds: VecDeque<(SegmentId, Repair)>,
     /// They follow `rebuilds`.
     trash_rebuilds: VecDeque<(SegmentId, Repair)>,
-    /// Moves of intact columns to other racks. They follow `trash_rebuilds`.
+    /// Repairs of intact segments above the rack limit. They follow `trash_rebuilds`.
     rack_moves: VecDeque<(SegmentId, Repair)>,
     /// Repairs by cleaning, urgent ones first.
     pub evacuations: VecDeque<(SegmentId, Repair)>,
@@ -74,6 +79,7 @@ pub struct Survey {
 pub struct SurveyBuilder {
     survey: Survey,
     candidates: Candidates,
+    overhead: Overhead,
 }
 
 impl SurveyBuilder {
@@ -88,10 +94,14 @@ impl SurveyBuilder {
         if !faults.is_unreadable() && !faults.is_pinned && !segment.is_retained() {
             self.candidates.add_segment(segment, history, input);
         }
+        (self.overhead).add_segment(segment, faults.is_pinned, input.topology);
     }
 
     pub fn finish_survey(mut self, input: &SurveyInput) -> Survey {
         self.candidates.fill_queues(&mut self.survey, input);
+        let has_writer = !input.is_idle || input.has_waiting_writer;
+        self.survey.report.unreclaimable_bytes =
+            (self.overhead).compute_unreclaimable_bytes(has_writer, input.topology);
         (self.survey.rebuilds).append(&mut self.survey.trash_rebuilds);
         (self.survey.rebuilds).append(&mut self.survey.rack_moves);
         self.survey
@@ -113,9 +123,9 @@ impl Survey {
         report.unprotected_segment_count +=
             u64::from((erasure_count..=missing_count).contains(&PARITY_COLUMN_COUNT));
         report.unreadable_segment_count += u64::from(erasure_count > PARITY_COLUMN_COUNT);
-        report.rack_violation_segment_count += u64::from(faults.rack_excess != 0);
         let mut pending_columns = faults.lost | faults.draining | faults.colocated;
-        if !input.topology.are_racks_full {
+        if input.topology.get_rack_rule().is_violated_by(segment) {
+            report.rack_violation_segment_count += 1;
             pending_columns |= faults.rack_excess;
         }
         report.pending_repair_bytes += u64::from(pending_columns.count_ones())
@@ -150,7 +160,9 @@ impl Survey {
         if history.is_blocked
             || is_deferred
             || (is_rack_move && self.rack_moves.len() >= MAX_QUEUE_LENGTH)
-            || (is_backlogged && erasure_count < PARITY_COLUMN_COUNT)
+            || (is_backlogged
+                && erasure_count < PARITY_COLUMN_COUNT
+                && faults.shared_node_count == 0)
         {
             return;
         }
@@ -164,7 +176,8 @@ impl Survey {
             return;
         };
         let entry = (segment.layout.id, repair);
-        match (repair.column, erasure_count >= PARITY_COLUMN_COUNT) {
+        let is_unprotected = erasure_count >= PARITY_COLUMN_COUNT || repair.is_urgent;
+        match (repair.column, is_unprotected) {
             _ if is_rack_move => self.rack_moves.push_back(entry),
             (Some(_), _) if segment.is_retained() => self.trash_rebuilds.push_back(entry),
             (Some(_), _) if repair.is_urgent => self.urgent_rebuilds.push_back(entry),
@@ -192,16 +205,19 @@ struct Candidates {
     /// An open segment of the oldest generation. It receives the open victims, so it is none.
     open_destination: Option<SegmentId>,
     has_blocked_victim: bool,
+    /// Whether a waiting writer would find a last resort among `victims`.
+    has_closed_victim: bool,
     /// Those `victims` whose copy helps even if it frees no segment: it returns a zone to the cleaner's
     /// reserve, or turns garbage into a tail that a mount waits for.
     last_resort_victims: Vec<(f64, SegmentId)>,
     staging: VecDeque<SegmentId>,
-    narrow: VecDeque<SegmentId>,
+    /// The other segments whose width should change.
+    resized: VecDeque<SegmentId>,
 }
 
 impl Candidates {
     fn add_segment(&mut self, segment: &Segment, history: TaskHistory, input: &SurveyInput) {
-        /// After this many failures a victim's garbage no longer defers ENOSPC.
+        /// After this many failures for lack of a destination, a victim's garbage no longer defers ENOSPC.
         const MAX_COUNTED_FAILURE_COUNT: u32 = 5;
 
         let (id, topology) = (segment.layout.id, input.topology);
@@ -229,13 +245,21 @@ impl Candidates {
                 && !(input.is_space_scarce || input.has_faulty_node)
                 && age_seconds >= MIN_WIDENING_AGE.as_secs()
             {
-                self.narrow.push_back(id);
+                self.resized.push_back(id);
             }
+        }
+        // A segment above the full width takes more zones of the small racks than its copy does.
+        if is_sealed
+            && !history.is_blocked
+            && topology.is_rack_limited
+            && column_count > topology.get_full_width()
+        {
+            self.resized.push_back(id);
         }
         if !topology.has_yield(utilization) {
             return;
         }
-        if history.failure_count <= MAX_COUNTED_FAILURE_COUNT {
+        if history.space_failure_count <= MAX_COUNTED_FAILURE_COUNT {
             self.reclaimable_zone_count += column_count as f64 * (1.0 - utilization);
             self.refillable_zone_count += (topology.get_reserve_utilization(segment))
                 .filter(|&value| topology.has_yield(value))
@@ -257,6 +281,7 @@ impl Candidates {
                 .any(|drive| topology.is_faulty(drive))
         };
         let is_closed = is_sealed || is_faulty();
+        self.has_closed_victim |= is_closed;
         let age = scale_age(
             input
                 .shard_written_bytes
@@ -290,14 +315,14 @@ impl Candidates {
             let excess_count = self.staging.len().saturating_sub(STAGING_BACKLOG_LIMIT - 1);
             self.staging.truncate(excess_count);
         }
-        let conversions = self.staging.into_iter().chain(self.narrow);
+        let conversions = self.staging.into_iter().chain(self.resized);
         survey.conversions = conversions.take(MAX_QUEUE_LENGTH).collect();
 
         // Less garbage than one destination would only move into that destination's tail.
         let column_count = input.topology.get_destination_column_count();
         if column_count.is_none_or(|count| self.reclaimable_zone_count < count as f64) {
             survey.victims = select_best_victims(self.last_resort_victims, 1).into();
-            if input.needs_tail && (self.has_blocked_victim || !survey.victims.is_empty()) {
+            if !input.has_writable_segment && (self.has_blocked_victim || self.has_closed_victim) {
                 survey.report.reclaimable_zone_count = self.reclaimable_zone_count.ceil() as u64;
                 survey.report.best_victim_score = f64::MIN_POSITIVE;
             }
@@ -362,6 +387,7 @@ mod tests {
             is_stalled: false,
             needs_tail: false,
             is_idle: false,
+            has_waiting_writer: false,
             idle_segments: segments.iter().map(|segment| segment.layout.id).collect(),
             get_history: &|_| TaskHistory::default(),
         };
@@ -420,6 +446,7 @@ mod tests {
             input.get_history = &|id| TaskHistory {
                 is_blocked: id.0 == 2,
                 failure_count: 1,
+                space_failure_count: 0,
             };
         });
         assert_eq!(list_victims(&survey), [1, 3]);
@@ -431,7 +458,7 @@ mod tests {
         let survey = run_survey(&create_map(12), &segments, |input| {
             input.get_history = &|_| TaskHistory {
                 is_blocked: true,
-                failure_count: 0,
+                ..TaskHistory::default()
             };
         });
         assert!(survey.victims.is_empty() && survey.report.best_victim_score > 0.0);

@@ -32,8 +32,8 @@ pub struct Topology {
     stranded_drives: BTreeSet<DriveId>,
     drives: FxHashMap<DriveId, DriveCondition>,
     nodes: WritableNodes,
-    /// See `ClusterUsage::are_racks_full`.
-    pub are_racks_full: bool,
+    /// See `ClusterUsage::is_rack_limited`.
+    pub is_rack_limited: bool,
     /// Whether the writable segments are below the lower watermark.
     pub is_space_scarce: bool,
     /// One drive of each writable node that has an empty zone outside its reserve.
@@ -82,7 +82,7 @@ impl Topology {
             stranded_drives: BTreeSet::new(),
             drives,
             nodes: WritableNodes::new(map),
-            are_racks_full: false,
+            is_rack_limited: false,
             is_space_scarce: false,
             spare_drives: Vec::new(),
             depleted_nodes: BTreeSet::new(),
@@ -95,7 +95,7 @@ impl Topology {
         let destinations = usage.move_destinations.iter().map(|entry| entry.drive);
         self.stranded_drives = &destinations.collect() & &usage.slow_drives;
         self.slow_drives = usage.slow_drives.clone();
-        self.are_racks_full = usage.are_racks_full;
+        self.is_rack_limited = usage.is_rack_limited;
         self.is_space_scarce = usage.is_below_lower_watermark();
         self.spare_drives = (self.nodes.drives.iter())
             .filter(|(node, _)| {
@@ -131,6 +131,21 @@ impl Topology {
                 .can_place_column(&sibling_drives, drive)
                 && self.can_receive_column(node, segment, column)
         })
+    }
+
+    /// Whether the rack limit leaves `column` no node, or only the nodes of racks that lack empty zones.
+    pub fn is_move_rack_limited(&self, segment: &Segment, column: u8) -> bool {
+        let sibling_drives = segment.layout.list_sibling_drives(column);
+        let is_permitted = |(&node, drives): (&NodeId, &Vec<DriveId>)| {
+            (self.get_rack_rule()).can_place_column(&sibling_drives, drives[0])
+                && self.can_receive_column(node, segment, column)
+        };
+        self.is_rack_limited || !self.nodes.drives.iter().any(is_permitted)
+    }
+
+    /// Returns the column count of the segments that `ClusterUsage::capacity_bytes` counts.
+    pub fn get_full_width(&self) -> usize {
+        self.nodes.full_width
     }
 
     /// Whether the drive is slow or unreadable.

@@ -42,13 +42,39 @@ fn is_node_distinct(map: &ClusterMap, layout: &SegmentLayout, column: u8, drive:
     find_node(drive).is_some_and(|node| siblings.all(|sibling| find_node(sibling) != Some(node)))
 }
 
-/// Whether `column` is intact and can stay on its drive. Any other needs a new location more than
-/// its segment needs the rack limit.
-fn is_move_optional(map: &ClusterMap, row: &Segment, column: u8) -> bool {
+/// Whether `column` is readable, undamaged and alone on its node.
+fn is_column_redundant(map: &ClusterMap, row: &Segment, column: u8) -> bool {
     let drive = row.layout.columns[usize::from(column)].drive;
-    map.get_drive_health(drive) == DriveHealth::Healthy
+    map.get_drive_health(drive).is_readable()
         && !row.is_column_damaged(column)
         && is_node_distinct(map, &row.layout, column, drive)
+}
+
+/// Any location adds redundancy to a column that has none. A draining column stays within the rack limit,
+/// unless its segment cannot be copied to a narrower one instead.
+fn may_exceed_rack_limit(map: &ClusterMap, row: &Segment, column: u8) -> bool {
+    let drive = row.layout.columns[usize::from(column)].drive;
+    !is_column_redundant(map, row, column) || row.is_uncopyable() && map.is_drive_draining(drive)
+}
+
+fn create_placement_request(
+    map: &ClusterMap,
+    row: &Segment,
+    column: u8,
+    excluded_drives: &[DriveId],
+) -> PlaceColumn {
+    let drive = row.layout.columns[usize::from(column)].drive;
+    let sibling_drives = row.layout.list_sibling_drives(column);
+    PlaceColumn {
+        is_optional: is_column_redundant(map, row, column)
+            && map.get_drive_health(drive) == DriveHealth::Healthy,
+        is_urgent: !is_node_distinct(map, &row.layout, column, drive)
+            && map.get_drive_health(drive).is_readable()
+            || (sibling_drives.iter()).any(|&sibling| !map.get_drive_health(sibling).is_readable()),
+        may_exceed_rack_limit: may_exceed_rack_limit(map, row, column),
+        sibling_drives,
+        excluded_drives: excluded_drives.to_vec(),
+    }
 }
 
 /// Names a drive that may not have offered its orphan zones to the restored shards.
@@ -217,11 +243,8 @@ impl ShardLeader {
         }
         let (mut reason, mut excluded_drives) = (String::new(), Vec::new());
         for attempt_index in 0..MAX_BIND_ATTEMPT_COUNT {
-            let placement = PlaceColumn {
-                sibling_drives: row.layout.list_sibling_drives(column),
-                is_optional: is_move_optional(&self.cluster.get_map(), &row, column),
-                excluded_drives: excluded_drives.clone(),
-            };
+            let placement =
+                create_placement_request(&self.cluster.get_map(), &row, column, &excluded_drives);
             let drive = match required_drive {
                 Some(drive) => drive,
                 None => {
@@ -334,8 +357,7 @@ impl ShardLeader {
         let map = self.cluster.get_map();
         is_node_distinct(&map, &row.layout, column, drive)
             && !map.is_drive_draining(drive)
-            && (!is_move_optional(&map, row, column)
-                || self.cluster.get_usage().are_racks_full
+            && (may_exceed_rack_limit(&map, row, column)
                 || RackRule::new(&map).can_move_column(&row.layout, column, drive))
     }
 

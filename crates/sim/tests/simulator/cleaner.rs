@@ -5,7 +5,7 @@ use std::time::Duration;
 use shinglefs_client::Client;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Stream};
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, FileError, InodeId, ShardId};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, InodeId, ShardId};
 use shinglefs_segment::SegmentWriter;
 use shinglefs_session::Sessions;
 use shinglefs_sim::audit::Auditor;
@@ -17,27 +17,9 @@ use shinglefs_zone::{DeviceGeometry, Fault};
 use tokio::time::timeout;
 
 use crate::fixture::{
-    get_log_level, get_path, get_seed, list_live_segments, verify_files, write_files,
+    STRIPE_BYTES, fill_cluster, get_log_level, get_path, get_seed, list_live_segments,
+    verify_files, write_files,
 };
-
-/// A file of at most this length fills one stripe of eight one-block cells.
-const STRIPE_BYTES: usize = 8 * BLOCK_PAYLOAD_BYTES;
-
-/// Writes files until `NoSpace`, and returns their lengths.
-fn fill_cluster(cluster: &mut Cluster) -> Vec<usize> {
-    cluster.run_on_client(0, async |client| {
-        let mut lengths = Vec::new();
-        loop {
-            let length_bytes = 2 * STRIPE_BYTES - lengths.len();
-            let content = generate_content(length_bytes as u64, length_bytes);
-            match write_file(&client, &get_path(length_bytes), &content).await {
-                Err(Error::File(FileError::NoSpace)) => return lengths,
-                result => result.unwrap(),
-            }
-            lengths.push(length_bytes);
-        }
-    })
-}
 
 /// Removes every file whose index is a multiple of `interval`, which empties no segment.
 fn remove_files(cluster: &mut Cluster, lengths: &mut Vec<usize>, interval: usize) {
@@ -260,4 +242,17 @@ fn less_than_a_segment_of_garbage_is_reclaimed_while_much_space_is_available() {
     write_files(&mut cluster, &new_lengths);
     lengths.extend(new_lengths);
     verify_files(&mut cluster, &lengths);
+}
+
+#[test]
+fn available_bytes_exclude_the_segments_of_idle_shards() {
+    let mut cluster = start_cluster_with_open_segments(false);
+    let usage = cluster.run_on_admin(async |auditor| auditor.get_status().await.usage);
+    let written_bytes = fill_cluster(&mut cluster).iter().sum::<usize>() as u64;
+    let segment_bytes = 31 * STRIPE_BYTES as u64;
+    assert!(
+        written_bytes.abs_diff(usage.available_bytes()) < segment_bytes,
+        "written_bytes={written_bytes}, available_bytes={}",
+        usage.available_bytes()
+    );
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shinglefs_protocol::cluster::ClusterStatus;
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::segment::Segment;
-use shinglefs_protocol::{Error, InodeId};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, Error, FileError, InodeId};
 use shinglefs_sim::SimulatedDrive;
 use shinglefs_sim::files::{Path, create_path, generate_content, read_file, write_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
@@ -105,6 +105,25 @@ pub fn measure_duration(cluster: &mut Cluster, run: impl FnOnce(&mut Cluster)) -
     let start_time_ms = cluster.observer.get_time_ms();
     run(cluster);
     Duration::from_millis(cluster.observer.get_time_ms() - start_time_ms)
+}
+
+/// A file of at most this length fills one stripe of eight one-block cells.
+pub const STRIPE_BYTES: usize = 8 * BLOCK_PAYLOAD_BYTES;
+
+/// Writes files until `NoSpace`, and returns their lengths.
+pub fn fill_cluster(cluster: &mut Cluster) -> Vec<usize> {
+    cluster.run_on_client(0, async |client| {
+        let mut lengths = Vec::new();
+        loop {
+            let length_bytes = 2 * STRIPE_BYTES - lengths.len();
+            let content = generate_content(length_bytes as u64, length_bytes);
+            match write_file(&client, &get_path(length_bytes), &content).await {
+                Err(Error::File(FileError::NoSpace)) => return lengths,
+                result => result.unwrap(),
+            }
+            lengths.push(length_bytes);
+        }
+    })
 }
 
 /// Returns `SHINGLEFS_TEST_SEED`, or 0.

@@ -1,7 +1,7 @@
 //! What `/proc` says about the host and about the mount's own process. `None` means unknown.
 
-use std::fs;
 use std::sync::LazyLock;
+use std::{fs, io};
 
 use procfs::FromRead;
 use procfs::process::Status;
@@ -17,6 +17,14 @@ pub static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
 pub fn read_protection_level() -> Option<u32> {
     let text = fs::read_to_string("/proc/sys/fs/protected_regular").ok()?;
     text.trim().parse().ok()
+}
+
+/// Returns the most pages that the kernel grants a FUSE request. Before Linux 6.13, that is a constant.
+pub fn read_max_page_count() -> Option<usize> {
+    match fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit") {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && *IS_PROC_USABLE => Some(256),
+        result => result.ok()?.trim().parse().ok(),
+    }
 }
 
 /// Returns the locks and leases of this pid namespace. It blocks for tens of milliseconds.

@@ -8,6 +8,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::spawn_blocking;
 
 use crate::context::callers::{Caller, SystemCall};
+use crate::mount::capabilities::REQUEST_PAGE_COUNT;
 
 const RWF_APPEND: u64 = 0x10;
 const RWF_NOAPPEND: u64 = 0x20;
@@ -15,8 +16,6 @@ const RWF_NOAPPEND: u64 = 0x20;
 pub const MAX_RECORD_BYTES: usize = 64 << 20;
 /// The kernel transfers less than this in one call.
 const MAX_CALL_BYTES: usize = 1 << 31;
-/// The kernel ends a direct request after this many pages of the caller's memory.
-const MAX_REQUEST_PAGE_COUNT: usize = 256;
 const MIN_PAGE_BYTES: usize = 4096;
 
 /// Bounds the memory of the records that are copied but not buffered yet.
@@ -39,6 +38,19 @@ pub struct WriteSource {
     pub address: usize,
     pub count: usize,
     pub is_vectored: bool,
+}
+
+impl WriteSource {
+    /// Whether it may have more than a request of `request_bytes`, which is limited to `page_count` pages.
+    fn may_exceed(self, request_bytes: usize, page_count: usize) -> bool {
+        match self.is_vectored {
+            true => {
+                (request_bytes / MIN_PAGE_BYTES).saturating_add(self.count.saturating_mul(2))
+                    >= page_count
+            }
+            false => self.count > request_bytes,
+        }
+    }
 }
 
 pub fn to_append_override(flags: u64) -> Option<bool> {
@@ -70,13 +82,7 @@ impl WriteCall {
 
     /// Whether a direct request of `request_bytes` may be followed by another of this call.
     pub fn may_exceed_request(&self, request_bytes: usize) -> bool {
-        self.source.is_none_or(|source| match source.is_vectored {
-            true => {
-                (request_bytes / MIN_PAGE_BYTES).saturating_add(source.count.saturating_mul(2))
-                    >= MAX_REQUEST_PAGE_COUNT
-            }
-            false => source.count > request_bytes,
-        })
+        (self.source).is_none_or(|source| source.may_exceed(request_bytes, *REQUEST_PAGE_COUNT))
     }
 
     /// Whether the call's bytes begin with `data`. After an asynchronous write, its thread can be in another.
@@ -226,5 +232,21 @@ impl WholeAppends {
             data: record.map(|record| record.slice(request_bytes..)),
         });
         selection
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_vectors_may_exceed_request_of_few_pages() {
+        let source = WriteSource {
+            address: 0x1000,
+            count: 17,
+            is_vectored: true,
+        };
+        let actual = [16, 256].map(|page_count| source.may_exceed(16, page_count));
+        assert_eq!(actual, [true, false]);
     }
 }

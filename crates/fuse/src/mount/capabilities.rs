@@ -1,9 +1,11 @@
 //! The features and limits that the mount requests in `FUSE_INIT`.
 
 use std::io;
+use std::sync::LazyLock;
 
 use fuser::{InitFlags, KernelConfig, Version};
 
+use crate::context::host::read_max_page_count;
 use crate::convert::MAX_REQUEST_BYTES;
 
 /// Further write-backs would wait outside the queue that the request barrier covers.
@@ -37,6 +39,15 @@ pub struct KernelFeatures {
     pub is_write_back_awaited: bool,
 }
 
+/// The kernel ends a direct request after this many pages of the caller's memory, or later.
+pub static REQUEST_PAGE_COUNT: LazyLock<usize> =
+    LazyLock::new(|| count_request_pages(rustix::param::page_size(), read_max_page_count()));
+
+/// `FUSE_INIT` asks for the pages of [`MAX_REQUEST_BYTES`], and the kernel silently grants up to `limit`.
+fn count_request_pages(page_bytes: usize, limit: Option<usize>) -> usize {
+    (MAX_REQUEST_BYTES as usize / page_bytes).min(limit.unwrap_or(1))
+}
+
 pub fn request_capabilities(config: &mut KernelConfig) -> io::Result<KernelFeatures> {
     let capabilities = REQUIRED_CAPABILITIES | OPTIONAL_CAPABILITIES & config.capabilities();
     config.add_capabilities(capabilities).map_err(|missing| {
@@ -53,9 +64,28 @@ pub fn request_capabilities(config: &mut KernelConfig) -> io::Result<KernelFeatu
     config
         .set_congestion_threshold(CONGESTION_REQUEST_COUNT)
         .expect("congestion_threshold is positive");
+    // A later change of the limit does not apply to this connection.
+    LazyLock::force(&REQUEST_PAGE_COUNT);
     Ok(KernelFeatures {
         is_flush_optional: config.kernel_abi() >= LINUX_5_16_VERSION,
         is_direct_handle_mappable: capabilities.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP),
         is_write_back_awaited: config.kernel_abi() >= LINUX_6_16_VERSION,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_has_fewer_pages_if_they_are_large_or_limited() {
+        let actual = [
+            (4096, Some(1024)),
+            (65_536, Some(256)),
+            (4096, Some(32)),
+            (4096, None),
+        ]
+        .map(|(page_bytes, limit)| count_request_pages(page_bytes, limit));
+        assert_eq!(actual, [256, 16, 32, 1]);
+    }
 }

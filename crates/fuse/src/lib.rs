@@ -29,6 +29,7 @@ use tokio::sync::{Semaphore, SetOnce};
 use kernel::barrier::RequestBarrier;
 use kernel::loopback::Loopback;
 use kernel::notify::{Kernel, MAX_WRITE_BACK_COUNT};
+pub use mount::commit::{COMMIT_TIMEOUT, request_commit};
 use mount::point::MountPoint;
 pub use mount::root::MountRoot;
 use mount::services::Services;

@@ -9,6 +9,7 @@ mod format;
 mod import;
 mod init;
 mod local;
+mod memory_limit;
 mod monitoring;
 mod mount;
 mod mount_helper;
@@ -17,6 +18,7 @@ mod node;
 mod operations;
 mod process;
 mod status;
+mod unmount_helper;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -174,6 +176,11 @@ fn main() {
     if program.ends_with(mount_helper::PROGRAM_NAME) {
         let arguments = mount_helper::MountHelperArguments::parse();
         let result = run_async(mount_helper::run_mount_helper(arguments));
+        process::exit_process(result, mount_helper::FAILURE_EXIT_CODE);
+    }
+    if program.ends_with(unmount_helper::PROGRAM_NAME) {
+        let arguments = unmount_helper::UnmountHelperArguments::parse();
+        let result = unmount_helper::run_unmount_helper(arguments);
         process::exit_process(result, mount_helper::FAILURE_EXIT_CODE);
     }
     let arguments = Arguments::parse();

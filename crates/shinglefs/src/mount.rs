@@ -19,7 +19,7 @@ use crate::admin::Connector;
 use crate::config::{Budgets, ConfigFile, MountConfig, Period, format_hex_id};
 use crate::credential_updates::{follow_renewals, follow_revocations};
 use crate::mount_point::{
-    check_fuse_device, detach_mount, is_dead_mount, is_mounted, replace_dead_mount,
+    check_fuse_device, detach_mount, is_dead_mount, is_fuse_mount, replace_dead_mount,
 };
 use crate::process::{count_cores, limit_free_memory, run_on_workers, watch_termination};
 
@@ -101,11 +101,6 @@ pub fn run_mount(arguments: MountArguments) -> Result<()> {
         worker_count,
         serve_mount(&config, &mount_point, &arguments, worker_count),
     )
-}
-
-fn is_fuse_mount(path: &Path) -> bool {
-    const FUSE_SUPER_MAGIC: rustix::fs::FsWord = 0x6573_5546;
-    is_mounted(path) && rustix::fs::statfs(path).is_ok_and(|stats| stats.f_type == FUSE_SUPER_MAGIC)
 }
 
 /// Also accepts the mount that a killed process has left at `path`.

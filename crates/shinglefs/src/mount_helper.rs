@@ -11,10 +11,10 @@ use anyhow::{Context, Result, ensure};
 use crate::config::create_directory;
 use crate::local::Daemon;
 use crate::mount::{MountFlags, resolve_mount_point};
-use crate::mount_point::{is_dead_mount, is_mounted};
+use crate::mount_point::is_fuse_mount;
 
 pub const PROGRAM_NAME: &str = "mount.shinglefs";
-/// What mount(8) returns for a mount failure.
+/// What mount(8) returns for a mount failure, and umount(8) for that of an unmount.
 pub const FAILURE_EXIT_CODE: i32 = 32;
 const PID_DIRECTORY: &str = "/run/shinglefs";
 const LOG_DIRECTORY: &str = "/var/log/shinglefs";
@@ -45,10 +45,9 @@ pub async fn run_mount_helper(arguments: MountHelperArguments) -> Result<()> {
     let config_path =
         config_path.with_context(|| format!("cannot read {}", arguments.config.display()))?;
     let mount_point = resolve_mount_point(&arguments.mount_point)?;
-    let is_served = || !is_dead_mount(&mount_point) && is_mounted(&mount_point);
     ensure!(
-        !is_served(),
-        "{} is already a mount point",
+        !is_fuse_mount(&mount_point),
+        "{} is already a FUSE mount; unmount it first",
         mount_point.display()
     );
     if arguments.is_fake {
@@ -76,7 +75,7 @@ pub async fn run_mount_helper(arguments: MountHelperArguments) -> Result<()> {
     );
     let mut daemon = Daemon::with_paths("the mount".to_owned(), command_line, pid_path, log_path);
     daemon.start(true)?;
-    while !is_served() {
+    while !is_fuse_mount(&mount_point) {
         daemon.check_child()?;
         tokio::time::sleep(POLL_INTERVAL).await;
     }

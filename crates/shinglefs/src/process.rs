@@ -14,6 +14,8 @@ use tokio::time::Instant;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::prelude::*;
 
+use crate::memory_limit::read_memory_limit_bytes;
+
 /// Starts the last message of a process that fails.
 pub const ERROR_PREFIX: &str = "error: ";
 /// The memory of a mount besides its buffers.
@@ -29,12 +31,11 @@ pub enum LogFormat {
     Json,
 }
 
-/// Returns the RAM, or the container's limit if that is lower.
+/// Returns the RAM, or the limit of this process's control group if that is lower.
 pub fn get_host_memory_bytes() -> u64 {
     let system = rustix::system::sysinfo();
-    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
     let total_bytes = system.totalram * u64::from(system.mem_unit);
-    total_bytes.min(limit.trim().parse().unwrap_or(u64::MAX))
+    total_bytes.min(read_memory_limit_bytes().unwrap_or(u64::MAX))
 }
 
 /// Returns freed memory to the kernel whenever the resident set grows beyond `buffer_bytes`, and

@@ -1,6 +1,7 @@
 //! Sets up the FUSE connection and the services of one mount.
 
 pub(crate) mod capabilities;
+pub(crate) mod commit;
 pub(crate) mod point;
 pub(crate) mod root;
 pub(crate) mod services;

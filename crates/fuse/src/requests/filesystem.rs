@@ -35,6 +35,7 @@ use crate::kernel::barrier::MARKER_NAME;
 use crate::kernel::loopback::WRITE_BACK_NODE;
 use crate::kernel::node_calls::NodeCall;
 use crate::mount::capabilities::{KernelFeatures, request_capabilities};
+use crate::mount::commit::{COMMIT_XATTR, commit_all_files, prepare_unmount};
 use crate::mount::services::Services;
 use crate::requests::accounting::Call;
 use crate::requests::attributes::AttributeChange;
@@ -813,13 +814,15 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn statfs(&self, request: &Request, node: INodeNo, reply: ReplyStatfs) {
+        let context = RequestContext::from_request(request);
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Other),
-            |services| services
-                .client
-                .get_tree_statistics(services.nodes.resolve_alias(node))
-                .await,
+            |services| {
+                prepare_unmount(&services, node, context).await?;
+                let inode = services.nodes.resolve_alias(node);
+                services.client.get_tree_statistics(inode).await
+            },
             send_statistics
         );
     }
@@ -845,6 +848,14 @@ impl Filesystem for FuseFilesystem {
                 reply,
                 map.parameters.cluster.to_string().into(),
                 capacity_bytes,
+            );
+        }
+        if name == COMMIT_XATTR {
+            return dispatch!(
+                (self, request, Repeatable, node, reply),
+                Call::start(request, Operation::Fsync),
+                |services| commit_all_files(&services).await?,
+                |reply, ()| send_xattr(reply, Bytes::new(), capacity_bytes)
             );
         }
         if name == MARKER_NAME {

@@ -132,6 +132,9 @@ pub struct ClusterMap {
     /// Distinguishes filesystems with one cluster id. Zero if 8881a29 or 2004859 has created it.
     #[serde(default)]
     pub creation_time: crate::file::Timestamp,
+    /// The protocol version that all processes follow. Zero in a map of a4452cf6 or an earlier release.
+    #[serde(default)]
+    pub active_protocol_version: u16,
 }
 
 /// A decode costs k reads, so at most one in this many parts of a large cluster is avoided.

@@ -6,14 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use shinglefs_protocol::file::{
-    Attributes, ChangeRange, ExtentPage, FileKind, MAX_FILE_SIZE_BYTES,
+    Attributes, ChangeRange, CreatedFile, ExtentPage, FileKind, MAX_FILE_SIZE_BYTES,
 };
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_session::OpenHandle;
 
 use crate::open_inodes::OpenInode;
-use crate::write::{DroppedWrites, ErrorReport, FileBuffer};
+use crate::write::{DroppedWrites, ErrorReport, FileBuffer, WriteCharge};
 use crate::{Client, NewInode, WritePosition};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,24 +80,26 @@ impl Client {
     /// An empty name creates a file with no link, to which [`Client::create_link`] can add one.
     pub async fn create_file(&self, new_inode: NewInode, access: Access) -> Result<File> {
         let request = new_inode.into_request(FileKind::Regular)?;
-        let (handle, entry) = self.state.sessions.create_file(request).await?;
+        let (handle, CreatedFile { entry, credit }) =
+            self.state.sessions.create_file(request).await?;
         let page = ExtentPage {
             attributes: self.record_created_entry(&entry),
             lifetime: entry.lifetime,
             extents: Vec::new(),
             layouts: Vec::new(),
             end_offset: u64::MAX,
-            allowed_bytes: entry.allowed_bytes,
+            reserved_bytes: 0,
         };
         let file = self.create_handle(handle, &page, access);
         file.inode.extent_cache.lock().insert_page(0, page, 0);
+        if let Some(credit) = credit {
+            file.inode.credit.add_credit(credit, 0);
+        }
         Ok(file)
     }
 
     fn create_handle(&self, handle: OpenHandle, page: &ExtentPage, access: Access) -> File {
         let (inode, id) = self.register_handle(handle, page.attributes, page.lifetime, access);
-        (inode.quota_credit_bytes)
-            .fetch_min(page.allowed_bytes.unwrap_or(u64::MAX), Ordering::Relaxed);
         File::new(inode, id, access)
     }
 }
@@ -139,7 +141,8 @@ impl File {
         self.buffer.set_unprivileged(is_unprivileged);
     }
 
-    /// Buffers `data`. Stalls while the write budget is used up.
+    /// Buffers `data`, whose commit no quota or lack of space can then refuse. Stalls while the write budget
+    /// is used up.
     pub async fn write(&self, position: WritePosition, data: &[u8]) -> Result<()> {
         self.run_write(position, data.len(), || self.buffer.write(position, data))
             .await
@@ -159,16 +162,8 @@ impl File {
         length_bytes: usize,
         write: impl FnOnce() -> F,
     ) -> Result<()> {
-        self.prepare_write(position, length_bytes as u64).await?;
-        if self.needs_quota_poll(position) {
-            Box::pin(self.inode.lower_quota_credit()).await;
-        }
-        self.commit_journals(position).await?;
-        self.record_overwrite_locks(position);
-        match self.classify_write(position, length_bytes) {
-            Some(range) => Box::pin(self.write_through(range, write())).await,
-            None => write().await,
-        }
+        let _charge = self.prepare_write(position, length_bytes as u64).await?;
+        write().await
     }
 
     /// Does what [`File::write`] does, or returns `None` and does nothing if that would wait.
@@ -177,17 +172,10 @@ impl File {
             return Some(Err(error));
         }
         self.inode.client.balance_buffers();
-        if !self.inode.client.has_space(data.len() as u64)
-            || self.inode.find_unconfirmed_session().is_some()
-            || self.buffer.check_refused_writes().is_err()
-            || self.classify_write(position, data.len()).is_some()
-            || self.needs_quota_poll(position)
-            || !self.list_buffered_journals(position).is_empty()
-            || !self.inode.take_quota_credit(data.len() as u64)
-        {
+        if self.inode.find_unconfirmed_session().is_some() {
             return None;
         }
-        self.record_overwrite_locks(position);
+        let _charge = self.inode.try_take_credit(data.len() as u64)?;
         self.buffer.try_write(position, data)
     }
 
@@ -225,9 +213,6 @@ impl File {
 
     /// Records that a call through this handle has returned an error to the application.
     pub fn record_error_report(&self, report: ErrorReport) {
-        if self.access == Access::ReadWrite {
-            self.buffer.record_refusal_report(report);
-        }
         if self.check_read(&(0..u64::MAX)).is_err() {
             self.access_dropped_writes(|record| record.record_report(report));
         }
@@ -269,8 +254,7 @@ impl File {
         is_covered() || self.inode.wait_for_commits().await.is_ok() && is_covered()
     }
 
-    /// Punches a hole, extends the size, or both. No space is reserved, but a range that only
-    /// allocates fails with `NoSpace` if it does not fit now.
+    /// Punches a hole, or else reserves the quota and space of the range's holes. It can also extend the size.
     pub async fn change_range(
         &self,
         offset: u64,
@@ -278,19 +262,43 @@ impl File {
         is_hole_punched: bool,
         is_size_extended: bool,
     ) -> Result<()> {
+        let is_reserved = !is_hole_punched;
+        self.send_range_change(
+            offset,
+            length_bytes,
+            is_hole_punched,
+            is_size_extended,
+            is_reserved,
+        )
+        .await
+    }
+
+    /// Punches a hole, and reserves it.
+    pub async fn zero_range(
+        &self,
+        offset: u64,
+        length_bytes: u64,
+        is_size_extended: bool,
+    ) -> Result<()> {
+        self.send_range_change(offset, length_bytes, true, is_size_extended, true)
+            .await
+    }
+
+    async fn send_range_change(
+        &self,
+        offset: u64,
+        length_bytes: u64,
+        is_hole_punched: bool,
+        is_size_extended: bool,
+        is_reserved: bool,
+    ) -> Result<()> {
         let client = &self.inode.client;
         self.check_write(WritePosition::At(offset), length_bytes)?;
-        let _removal = is_hole_punched.then(|| self.buffer.begin_removal());
         self.inode.wait_for_commits().await?;
-        if !is_hole_punched {
-            self.inode
-                .check_quotas(WritePosition::At(offset), length_bytes)
-                .await?;
-            let allocated_bytes = self.get_cached_attributes().allocated_bytes;
-            client
-                .check_space(length_bytes.saturating_sub(allocated_bytes))
-                .await?;
-        }
+        let _charge = match is_reserved {
+            true => Some((self.inode.take_reservation_credit(offset, length_bytes)).await?),
+            false => None,
+        };
         let request = ChangeRange {
             inode: self.inode.id,
             offset,
@@ -298,6 +306,7 @@ impl File {
             is_hole_punched,
             is_size_extended,
             is_privilege_cleared: self.buffer.is_unprivileged(),
+            is_reserved,
         };
         let attributes = self.inode.mutate_data(request).await?;
         // A request that changes no data sets only the change time, and returns an earlier version.
@@ -321,9 +330,6 @@ impl File {
     /// Flushes a writable handle, and releases the locks that were last set through this handle.
     pub async fn close(&self) -> Result<()> {
         self.is_closed.store(true, Ordering::Relaxed);
-        if self.buffer.has_failed_close() {
-            self.buffer.close_writer();
-        }
         let flush = async {
             let result = match self.access {
                 Access::ReadWrite => self.flush().await,
@@ -339,7 +345,7 @@ impl File {
         &self,
         position: WritePosition,
         length_bytes: u64,
-    ) -> Result<()> {
+    ) -> Result<WriteCharge<'_>> {
         self.inode.client.balance_buffers();
         self.check_write(position, length_bytes)?;
         self.inode.admit_write(position, length_bytes).await
@@ -365,33 +371,24 @@ impl OpenInode {
         self.extent_cache.lock().attributes()
     }
 
-    /// Fails if a lock has been lost, or if `length_bytes` exceed a quota or the free space.
+    /// Fails if a lock has been lost, or if `length_bytes` exceed a quota or the free space. Keep the result
+    /// until they are buffered.
     pub(crate) async fn admit_write(
         &self,
         position: WritePosition,
         length_bytes: u64,
-    ) -> Result<()> {
+    ) -> Result<WriteCharge<'_>> {
         self.confirm_locks().await?;
-        self.commit_refused_writes().await?;
-        self.check_quotas(position, length_bytes).await?;
-        self.client.check_space(length_bytes).await
+        self.take_credit(position, length_bytes).await
     }
 
-    /// Fails if refused writes are buffered, and still do not fit.
-    pub(crate) async fn commit_refused_writes(&self) -> Result<()> {
-        match self.buffer.check_refused_writes() {
-            Ok(()) => Ok(()),
-            Err(_) => self.buffer.flush().await,
-        }
-    }
-
-    /// Fails only for a lost lock, for a refused write or store, or for a write that is dropped during the call.
+    /// Fails only for a lost lock, for a refused store, or for a write that is dropped during the call.
     pub(crate) async fn flush(self: &Arc<Self>) -> Result<()> {
         self.confirm_locks().await?;
         self.flush_with_stores(&self.buffer).await
     }
 
-    /// Waits until every earlier write is committed, refused or dropped.
+    /// Waits until every earlier write is committed or dropped.
     pub(crate) async fn wait_for_commits(&self) -> Result<()> {
         self.confirm_locks().await?;
         // The writer receives the error from its next call.

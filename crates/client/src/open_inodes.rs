@@ -5,7 +5,7 @@
 //! - No `OpenInode` is dropped while the table is locked, because its destructor locks the table.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,14 +13,14 @@ use parking_lot::Mutex;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, Timestamp};
 use shinglefs_protocol::segment::Lifetime;
-use shinglefs_session::{ChangeClock, OpenHandle};
+use shinglefs_session::{ChangeClock, FileCredit, OpenHandle};
 use tokio::time::Instant;
 
 use crate::locks::LockState;
 use crate::mmap::MappedPages;
 use crate::read::{ConsumerPace, ExtentCache, Readahead};
 use crate::write::FileBuffer;
-use crate::{Access, Client, ExclusiveLock};
+use crate::{Access, Client};
 
 /// For this long after an open, a lookup is expected to be followed by another.
 const OPEN_PREDICTION_DURATION: Duration = Duration::from_secs(1);
@@ -35,16 +35,7 @@ pub(crate) struct OpenInode {
     pub locks: LockState,
     pub mapped_pages: MappedPages,
     pub has_small_read_cache: AtomicBool,
-    /// What may be written before the shard is asked about the quotas again.
-    pub quota_credit_bytes: AtomicU64,
-    /// When the shard last reported that credit.
-    pub quota_credit_time: Mutex<Instant>,
-    /// When [`Self::lower_quota_credit`] last ended.
-    pub quota_poll_time: Mutex<Instant>,
-    /// Whether a `write` has replaced committed bytes.
-    pub has_overwrites: AtomicBool,
-    /// The exclusive locks under which an overwrite has been admitted.
-    pub overwrite_locks: Mutex<Vec<Weak<ExclusiveLock>>>,
+    pub credit: FileCredit,
     /// The change time of a committed state whose modification time supersedes no buffered write.
     pub checked_change_time: Mutex<Timestamp>,
     is_writable: AtomicBool,
@@ -92,11 +83,7 @@ impl Client {
                 locks: LockState::default(),
                 mapped_pages: MappedPages::default(),
                 has_small_read_cache: AtomicBool::new(false),
-                quota_credit_bytes: AtomicU64::new(u64::MAX),
-                quota_credit_time: Mutex::new(Instant::now()),
-                quota_poll_time: Mutex::new(Instant::now()),
-                has_overwrites: AtomicBool::new(false),
-                overwrite_locks: Mutex::default(),
+                credit: self.state.sessions.open_file_credit(id.shard()),
                 checked_change_time: Mutex::new(attributes.change_time),
                 is_writable: AtomicBool::new(false),
                 handle,
@@ -156,7 +143,7 @@ impl Drop for OpenInode {
         self.buffer.drop_refused_stores();
         // A written file without a link counts toward its quotas until the shard learns of the close.
         if *self.is_writable.get_mut()
-            && self.has_quota()
+            && self.credit.has_quota()
             && self.extent_cache.get_mut().attributes().link_count == 0
         {
             self.handle.expedite_close();

@@ -201,6 +201,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::allocate_column);
         self.add_route(router, ShardLeader::replace_column);
 
+        self.add_route(router, ShardLeader::acquire_credit);
         self.add_route(router, ShardLeader::change_quota);
         self.add_route(router, ShardLeader::synchronize_quotas);
         self.add_route(router, ShardLeader::get_tree_quotas);

@@ -224,6 +224,12 @@ pub struct ShardReport {
     pub open_segment_count: u64,
     /// File bytes that extents refer to.
     pub live_bytes: u64,
+    /// File bytes that `fallocate` has reserved, and that are not written yet.
+    pub fallocated_bytes: u64,
+    /// What mounts may write without asking the shard, or have buffered.
+    pub outstanding_credit_bytes: u64,
+    /// The bytes of the writes that wait for credit.
+    pub awaited_credit_bytes: u64,
     /// File bytes that a rebuild or the cleaner could not decode.
     pub lost_bytes: u64,
     /// `live_bytes` with parity and block trailers, at each segment's present width.
@@ -395,9 +401,14 @@ impl ClusterUsage {
         self.available_bytes() * u64::from(!self.is_exhausted)
     }
 
+    /// Returns the file bytes that are written, or reserved by `fallocate`.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.live_bytes + self.sum_shards(|shard| shard.fallocated_bytes)
+    }
+
     pub fn available_bytes(&self) -> u64 {
         self.capacity_bytes
-            .saturating_sub(self.reserved_bytes + self.live_bytes)
+            .saturating_sub(self.reserved_bytes + self.get_used_bytes())
     }
 }
 

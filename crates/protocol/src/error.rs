@@ -103,6 +103,9 @@ pub enum Error {
         reached_count: usize,
         member_count: usize,
     },
+    /// The mutation had no effect. The caller sends it again as a new one, so that it holds no slot meanwhile.
+    #[error("the other shards have not confirmed whether a quota allows the change")]
+    QuotaUnconfirmed,
 }
 
 impl Error {

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::credit::{Account, Balance, Credit};
 use crate::lease::{CacheKey, LeaseHolder, Leased};
 use crate::quota::QUOTA_EXEMPT_UID;
 use crate::segment::{Extent, Lifetime, SegmentLayout, SegmentLease};
@@ -89,7 +90,7 @@ pub struct Attributes {
     pub link_count: u32,
     pub device_number: u32,
     pub size_bytes: u64,
-    /// Bytes that extents cover.
+    /// Bytes that extents cover, or that `fallocate` has reserved.
     pub allocated_bytes: u64,
     pub access_time: Timestamp,
     pub modification_time: Timestamp,
@@ -221,8 +222,8 @@ pub struct ExtentPage {
     pub layouts: Vec<SegmentLayout>,
     /// The page describes the file up to this offset; `u64::MAX` if no extent follows.
     pub end_offset: u64,
-    /// What the quotas let the file grow by. `None` if it has no quota.
-    pub allowed_bytes: Option<u64>,
+    /// The part of `Attributes::allocated_bytes` that `fallocate` has reserved.
+    pub reserved_bytes: u64,
 }
 
 /// Creates an inode of any kind. Fails with `AlreadyExists` if the name exists.
@@ -253,7 +254,7 @@ pub struct CreatedEntry {
     pub attributes: Attributes,
     pub lifetime: Lifetime,
     pub parent_attributes: Attributes,
-    /// As in [`ExtentPage`].
+    /// Only the recorded results of the rules before `V7` have it.
     #[serde(default)]
     pub allowed_bytes: Option<u64>,
 }
@@ -263,6 +264,15 @@ pub struct CreatedEntry {
 pub struct CreateLeasedFile {
     pub holder: LeaseHolder,
     pub request: CreateInode,
+    /// That of the account which the file probably has.
+    pub balance: Option<(Account, Balance)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreatedFile {
+    pub entry: CreatedEntry,
+    /// `None` if the file is on another shard than its directory.
+    pub credit: Option<Credit>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -369,6 +379,9 @@ pub struct ChangeRange {
     /// Applies [`clear_privilege_bits`] to the current mode.
     #[serde(default)]
     pub is_privilege_cleared: bool,
+    /// Whether the holes of the range are reserved afterwards. The sender has credit for them.
+    #[serde(default)]
+    pub is_reserved: bool,
 }
 
 /// Durable bytes of one file.
@@ -583,7 +596,7 @@ define_queries! {
 }
 
 define_mutations! {
-    429: CreateLeasedFile => Leased<CreatedEntry>, Client, |file| file.request.parent.shard(),
+    429: CreateLeasedFile => Leased<CreatedFile>, Client, |file| file.request.parent.shard(),
         CacheKey::list_for_change(file.request.parent, &file.request.name);
     430: CreateInode => CreatedEntry, Client, |request| request.parent.shard(),
         CacheKey::list_for_change(request.parent, &request.name);

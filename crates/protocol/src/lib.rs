@@ -6,6 +6,7 @@ pub mod activity;
 pub mod cluster;
 pub mod cluster_update;
 pub mod codec;
+pub mod credit;
 pub mod data_changes;
 pub mod drive;
 mod error;

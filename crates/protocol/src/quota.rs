@@ -40,6 +40,25 @@ impl Amount {
         }
     }
 
+    pub fn for_bytes(bytes: u64) -> Self {
+        Self {
+            bytes,
+            inode_count: 0,
+        }
+    }
+
+    /// Calls `compute` for each field, with the function that reads that field.
+    pub fn from_fields(compute: impl Fn(fn(Self) -> u64) -> u64) -> Self {
+        Self {
+            bytes: compute(|amount| amount.bytes),
+            inode_count: compute(|amount| amount.inode_count),
+        }
+    }
+
+    pub fn min_fields(self, other: Self) -> Self {
+        self.combine_fields(other, u64::min)
+    }
+
     /// Whether either field is above that of `limit`.
     pub fn exceeds_limit(self, limit: Self) -> bool {
         self - limit != Self::default()

@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::credit::{CreditReport, CreditUpdate};
 use crate::lease::CacheKey;
 use crate::{InodeId, Request, Role, SessionId, ShardId, TrafficClass};
 
@@ -122,7 +123,7 @@ pub struct CloseSession {
 /// Renews a session and updates the leader's set of its open inodes.
 ///
 /// The leader also keeps every inode that was opened with a `handle_sequence` above this
-/// request's. So there is no close request. The response is the leader's time.
+/// request's. So there is no close request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepAlive {
     pub shard: ShardId,
@@ -139,6 +140,14 @@ pub struct KeepAlive {
     pub term_start: Option<(u64, crate::file::Timestamp)>,
     /// Whether that clock has stepped since the last acknowledged keep-alive.
     pub has_clock_stepped: bool,
+    pub credits: CreditReport,
+}
+
+/// The response to a [`KeepAlive`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renewal {
+    pub time: TermTime,
+    pub credits: CreditUpdate,
 }
 
 /// A reading of the monotonic clock of one shard leader.
@@ -162,5 +171,5 @@ pub enum InodeList {
 define_queries! {
     400: OpenSession => SessionId, Client, |request| request.shard;
     401: CloseSession => (), Client, |request| request.shard;
-    402: KeepAlive => TermTime, Client, |request| request.shard, IS_POINT_READ;
+    402: KeepAlive => Renewal, Client, |request| request.shard, IS_POINT_READ;
 }

@@ -6,20 +6,23 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shinglefs_protocol::InodeId;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 #[derive(Default)]
 pub(crate) struct HandleSet {
     state: Mutex<State>,
     /// Notified when an inode's last handle closes or a pending handle is resolved.
     pub(crate) changed: Notify,
-    /// Notified when a handle closes after [`OpenHandle::expedite_close`].
+    /// Notified when a handle closes after [`OpenHandle::expedite_close`], or a caller waits for a report.
     pub(crate) close_expedited: Notify,
+    /// The number of closed inodes that an acknowledged keep-alive has covered.
+    pub(crate) reported_close_count: watch::Sender<u64>,
 }
 
 #[derive(Default)]
 struct State {
     last_sequence: u64,
+    close_count: u64,
     handle_counts: FxHashMap<InodeId, u32>,
     /// Sequence numbers of the pending handles.
     pending_sequences: BTreeSet<u64>,
@@ -67,6 +70,20 @@ impl HandleSet {
 
     pub(crate) fn get_last_sequence(&self) -> u64 {
         self.state.lock().last_sequence
+    }
+
+    pub(crate) fn get_close_count(&self) -> u64 {
+        self.state.lock().close_count
+    }
+
+    pub(crate) async fn wait_for_reported_closes(&self) {
+        let close_count = self.get_close_count();
+        let mut receiver = self.reported_close_count.subscribe();
+        if *receiver.borrow() < close_count {
+            self.close_expedited.notify_one();
+        }
+        let result = receiver.wait_for(|count| *count >= close_count).await;
+        result.expect("self holds the sender");
     }
 
     /// Returns the open inodes, and the sequence number up to which that list is complete.
@@ -124,6 +141,7 @@ impl Drop for OpenHandle {
         *handle_count -= 1;
         if *handle_count == 0 {
             state.handle_counts.remove(&self.inode);
+            state.close_count += 1;
             self.set.changed.notify_one();
         }
         if self.is_close_expedited {

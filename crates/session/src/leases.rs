@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::file::{
-    Attributes, CreatedEntry, DirectoryPage, EntryTarget, ExtentPage, FileKind, GetAttributes,
+    Attributes, CreatedFile, DirectoryPage, EntryTarget, ExtentPage, FileKind, GetAttributes,
     ListDirectory, LookUp,
 };
 use shinglefs_protocol::lease::{
@@ -144,19 +144,19 @@ impl Leases {
     }
 
     /// Runs `send_request`, which creates a file at `location`, and caches that file.
-    pub(crate) async fn create_file<F: Future<Output = Result<Leased<CreatedEntry>>>>(
+    pub(crate) async fn create_file<F: Future<Output = Result<Leased<CreatedFile>>>>(
         &self,
         location: (InodeId, Bytes),
         send_request: impl FnOnce(LeaseHolder) -> F,
-    ) -> Result<CreatedEntry> {
+    ) -> Result<CreatedFile> {
         let _guard = self.begin_mutation(CacheKey::list_for_change(location.0, &location.1));
-        self.request_lease(location.0.shard(), send_request, |cache, lease, entry| {
+        self.request_lease(location.0.shard(), send_request, |cache, lease, file| {
             if let Some(lease) = lease {
-                let Attributes { inode, kind, .. } = entry.attributes;
-                let found = (Some(EntryTarget { inode, kind }), Some(entry.attributes));
+                let attributes @ Attributes { inode, kind, .. } = file.entry.attributes;
+                let found = (Some(EntryTarget { inode, kind }), Some(attributes));
                 cache.insert_entry(lease, location, found, 1);
             }
-            entry
+            file
         })
         .await
     }

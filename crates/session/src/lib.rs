@@ -6,6 +6,7 @@
 //!   that is built after a leader granted a handle lists it.
 
 mod change_clock;
+mod credits;
 mod handles;
 mod lease_cache;
 mod leases;
@@ -22,15 +23,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::file::{CreateInode, CreateLeasedFile, CreatedEntry, ExtentPage, OpenFile};
+use shinglefs_protocol::credit::{Account, Balance};
+use shinglefs_protocol::file::{CreateInode, CreateLeasedFile, CreatedFile, ExtentPage, OpenFile};
 use shinglefs_protocol::session::{
     CloseSession, Mutation, SESSION_TIMEOUT, SessionRequest, TermTime, WORKER_MOUNT_ID,
 };
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use change_clock::ChangeClock;
+pub use credits::{Charge, FileCredit};
 pub use handles::OpenHandle;
 use handles::PendingHandle;
 pub use leases::{FoundEntry, Leases};
@@ -40,6 +43,10 @@ use shard_link::{Session, ShardLink};
 /// While a [`DeadlineGuard`] exists, a shard refuses a mutation that arrives this long after it was sent.
 pub const MAX_MUTATION_DELAY: Duration = Duration::from_secs(5);
 const CONDITION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The pause before a mutation is sent again after `Error::QuotaUnconfirmed`.
+const QUOTA_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Bounds the wait of [`Sessions::report_closed_files`] for a shard without a leader.
+const CLOSE_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// While it exists, each mutation has a deadline. Only a poll of its future can extend that.
 pub struct DeadlineGuard {
@@ -159,6 +166,40 @@ impl Sessions {
         self.get_link(shard).find_session(session).is_none()
     }
 
+    /// Opens another session after `shard` has answered `Error::SessionExpired` for `session`.
+    pub fn discard_session(&self, shard: ShardId, session: SessionId) {
+        self.get_link(shard).discard_session(session);
+    }
+
+    pub fn open_file_credit(&self, shard: ShardId) -> FileCredit {
+        FileCredit::new(self.get_link(shard).credits.clone())
+    }
+
+    pub fn list_balances(&self, shard: ShardId) -> Vec<(Account, Balance)> {
+        self.get_link(shard).credits.list_balances()
+    }
+
+    /// Returns it on all shards, with their next keep-alives.
+    pub fn return_unspent_credit(&self) {
+        for link in self.0.links.lock().values() {
+            if link.credits.return_unspent_credit() {
+                link.handles.changed.notify_one();
+            }
+        }
+    }
+
+    /// Waits until the shards know of each earlier close, which may have freed quota.
+    pub async fn report_closed_files(&self) {
+        let links = Vec::from_iter(self.0.links.lock().values().cloned());
+        let reports = async {
+            for link in links {
+                link.handles.wait_for_reported_closes().await;
+            }
+        };
+        // The caller's next request waits for such a shard.
+        let _ = timeout(CLOSE_REPORT_TIMEOUT, reports).await;
+    }
+
     /// Executes `mutation` at most once. `Error::SessionExpired` means that the outcome is unknown.
     pub async fn mutate<M: Mutation>(&self, mutation: M) -> Result<M::Response> {
         self.mutate_if(mutation, allow_mutation).await
@@ -251,17 +292,17 @@ impl Sessions {
         }
     }
 
-    pub async fn create_file(&self, request: CreateInode) -> Result<(OpenHandle, CreatedEntry)> {
+    pub async fn create_file(&self, request: CreateInode) -> Result<(OpenHandle, CreatedFile)> {
         loop {
-            let (pending, entry) = self.create_inode(request.clone()).await?;
-            let inode = entry.attributes.inode;
+            let (pending, file) = self.create_inode(request.clone()).await?;
+            let inode = file.entry.attributes.inode;
             if inode.shard() == request.parent.shard() {
-                return Ok((pending.into_open_handle(inode), entry));
+                return Ok((pending.into_open_handle(inode), file));
             }
             match self.open_file(inode).await {
                 // The shard has deleted the file before this open. Nothing has seen it without a name.
                 Err(Error::File(FileError::StaleInode)) if request.name.is_empty() => {}
-                result => return Ok((result?.0, entry)),
+                result => return Ok((result?.0, file)),
             }
         }
     }
@@ -269,17 +310,22 @@ impl Sessions {
     async fn create_inode(
         &self,
         mut request: CreateInode,
-    ) -> Result<(handles::PendingHandle, CreatedEntry)> {
-        let pending = self
-            .get_link(request.parent.shard())
-            .handles
-            .reserve_handle();
+    ) -> Result<(handles::PendingHandle, CreatedFile)> {
+        let link = self.get_link(request.parent.shard());
+        let pending = link.handles.reserve_handle();
         request.handle_sequence = Some(pending.sequence());
         let location = (request.parent, request.name.clone());
-        let send_request =
-            |holder| self.send_in_any_session(CreateLeasedFile { holder, request }, allow_mutation);
-        let entry = self.leases().create_file(location, send_request).await?;
-        Ok((pending, entry))
+        let balance = link.credits.find_last_balance();
+        let send_request = |holder| {
+            let mutation = CreateLeasedFile {
+                holder,
+                request,
+                balance,
+            };
+            self.send_in_any_session(mutation, allow_mutation)
+        };
+        let file = self.leases().create_file(location, send_request).await?;
+        Ok((pending, file))
     }
 
     /// Ends every session, which releases its locks and seals the segments that it still leases.
@@ -316,7 +362,8 @@ impl Sessions {
         link.clone()
     }
 
-    /// Hands `mutation` back if `session` had expired before any attempt could be executed.
+    /// Hands `mutation` back if `session` had expired before any attempt could be executed, or after
+    /// `Error::QuotaUnconfirmed`.
     async fn send_mutation<M: Mutation>(
         &self,
         link: &ShardLink,
@@ -365,6 +412,11 @@ impl Sessions {
         if result.is_ok() {
             (session.abandoned_guards.lock())
                 .retain(|sequence, _| *sequence >= request.id.completed_below);
+        }
+        if matches!(result, Err(Error::QuotaUnconfirmed)) {
+            drop(slot);
+            sleep(QUOTA_RETRY_DELAY).await;
+            return Err(request.mutation);
         }
         if matches!(result, Err(Error::SessionExpired { .. })) {
             link.discard_session(session.id);

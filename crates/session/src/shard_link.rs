@@ -7,12 +7,15 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use shinglefs_cluster::ClusterClient;
-use shinglefs_protocol::session::{CloseSession, InodeList, KeepAlive, OpenSession, TermTime};
+use shinglefs_protocol::session::{
+    CloseSession, InodeList, KeepAlive, OpenSession, Renewal, TermTime,
+};
 use shinglefs_protocol::{Error, InodeId, SessionId, ShardId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ReportedClock;
+use crate::credits::CreditPool;
 use crate::handles::HandleSet;
 use crate::leases::MutationGuard;
 use crate::term_clocks::{RequestedReadings, TermClocks};
@@ -52,6 +55,8 @@ pub(crate) struct ShardLink {
     session: watch::Sender<Option<Arc<Session>>>,
     /// Outlives each session, so that a new session asserts the same handles.
     pub(crate) handles: Arc<HandleSet>,
+    /// Outlives each session too, because buffered writes do.
+    pub(crate) credits: Arc<CreditPool>,
     /// When the session was last asked for or had a handle. It is locked while an idle session is discarded.
     use_time: Mutex<Instant>,
     session_requested: Notify,
@@ -67,6 +72,7 @@ impl ShardLink {
             shard,
             session: watch::Sender::new(None),
             handles: Arc::default(),
+            credits: Arc::default(),
             use_time: Mutex::new(Instant::now()),
             session_requested: Notify::new(),
             term_clocks: Mutex::default(),
@@ -179,6 +185,7 @@ impl ShardLink {
         let mut known_inodes: Option<FxHashSet<InodeId>> = None;
         let mut sequence = 0;
         loop {
+            let close_count = self.handles.get_close_count();
             let (inodes, handle_sequence) = self.handles.list_inodes();
             // Besides `self` and the caller, each mutation in progress refers to the session.
             if !inodes.is_empty() || Arc::strong_count(session) > 2 {
@@ -210,9 +217,16 @@ impl ShardLink {
                 asserted_term,
                 term_start: self.term_clocks.lock().find_term_start(wall_time),
                 has_clock_stepped: expected_time != wall_time.into(),
+                credits: self.credits.prepare_report(),
             };
             match cluster.call_shard(&request).await {
-                Ok(time @ TermTime { term, .. }) => {
+                Ok(Renewal {
+                    time: time @ TermTime { term, .. },
+                    credits,
+                }) => {
+                    if self.credits.apply_update(&credits) {
+                        self.handles.changed.notify_one();
+                    }
                     self.term_clocks.lock().record_reading(time, Instant::now());
                     self.requested_readings
                         .lock()
@@ -228,6 +242,7 @@ impl ShardLink {
                         continue;
                     }
                     known_inodes = Some(inodes);
+                    self.handles.reported_close_count.send_replace(close_count);
                 }
                 Err(Error::SessionExpired { .. }) => return false,
                 Err(error) => tracing::warn!(shard = %self.shard, %error, "keep-alive failed"),

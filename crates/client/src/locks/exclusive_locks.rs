@@ -32,10 +32,6 @@ impl ExclusiveLock {
         })
     }
 
-    pub(crate) fn inode(&self) -> InodeId {
-        self.inode
-    }
-
     pub(super) fn record_release(&self) {
         self.is_released.store(true, Ordering::Relaxed);
     }

@@ -66,8 +66,6 @@ fn create_range_request(key: OwnerKey, mode: LockMode, range: RangeInclusive<u64
 
 #[derive(Default)]
 struct HeldLocks {
-    /// Since `holders` was last empty.
-    has_had_exclusive_lock: bool,
     holders: BTreeMap<OwnerKey, Holder>,
     /// The session that holds the ranges of `holders`, if there are any.
     session: Option<SessionId>,
@@ -229,8 +227,8 @@ impl OpenInode {
     }
 
     /// Commits what the holders of the exclusive locks of `key` have written to any file, such as a
-    /// database's journal. Fails if such a write is refused.
-    async fn commit_dependent_writes(&self, key: OwnerKey) -> Result<()> {
+    /// database's journal.
+    async fn commit_dependent_writes(&self, key: OwnerKey) {
         let locks = Vec::from_iter(
             (self
                 .locks
@@ -241,19 +239,17 @@ impl OpenInode {
             .map(|(_, lock)| lock.clone()),
         );
         if locks.is_empty() {
-            return Ok(());
+            return;
         }
         let inodes = self.client.list_writable_inodes();
         let commits = (inodes.iter()).map(|inode| inode.buffer.wait_for_dependent_commits(&locks));
-        join_all(commits).await.into_iter().collect()
+        join_all(commits).await;
     }
 
     /// The caller holds `request_order`.
     async fn send_lock(self: Arc<Self>, lock: FileLock, file_id: u64) -> Result<()> {
         if lock.mode != LockMode::Exclusive {
-            // Each writer also receives its own errors.
-            let _ = self
-                .commit_dependent_writes((lock.is_flock, lock.owner))
+            self.commit_dependent_writes((lock.is_flock, lock.owner))
                 .await;
         }
         let sessions = &self.client.state.sessions;
@@ -279,11 +275,6 @@ impl OpenInode {
                     held.update_exclusive_locks(&lock, file_id, || {
                         ExclusiveLock::new(sessions.clone(), self.id, session)
                     });
-                    held.has_had_exclusive_lock |= lock.mode == LockMode::Exclusive;
-                    // Refused writes must not commit under the next holder's lock.
-                    if held.session.is_none() && std::mem::take(&mut held.has_had_exclusive_lock) {
-                        self.buffer.drop_refused_writes();
-                    }
                     self.buffer.require_session(held.session);
                     return Ok(());
                 }
@@ -375,16 +366,8 @@ impl File {
         // The next holder must not work without the refused bytes, which a later flush would still commit.
         if flush_result.is_err() {
             (self.inode.buffer).access_refused_stores(|stores| stores.check_empty())?;
-            self.inode.buffer.check_refused_writes()?;
         }
-        // SQLite would take the error of an `fcntl` unlock for the failure of a committed transaction.
-        let dependent_result = match lock.is_flock {
-            true => self.inode.commit_dependent_writes((true, lock.owner)).await,
-            false => Ok(()),
-        };
-        flush_result
-            .and(dependent_result)
-            .and(self.send_unlock(&order, lock).await)
+        flush_result.and(self.send_unlock(&order, lock).await)
     }
 
     /// Returns a lock of another owner that conflicts with `lock`, once the announced closes have ended.

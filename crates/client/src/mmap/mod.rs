@@ -311,18 +311,19 @@ impl File {
         let (parts, data_version) = self.list_parts(write_back, offset, pages, &copies);
         (inode.buffer).observe_file_version(self.get_cached_attributes().data_version);
         // After a refusal, no further write-back waits for space.
-        let mut result = match inode
+        let charge = match inode
             .buffer
             .access_refused_stores(|stores| stores.check_empty())
         {
             // The file's pages are being dropped, which must not wait. The commit checks the lock.
-            Ok(()) if self.has_unconfirmed_locks() => Ok(()),
-            Ok(()) => {
-                self.prepare_write(WritePosition::At(offset), pages.len() as u64)
-                    .await
-            }
-            refusal => refusal,
+            Ok(()) if self.has_unconfirmed_locks() => Ok(None),
+            Ok(()) => (self
+                .prepare_write(WritePosition::At(offset), pages.len() as u64)
+                .await)
+                .map(Some),
+            Err(refusal) => Err(refusal),
         };
+        let mut result = charge.as_ref().map(drop).map_err(Clone::clone);
         let runs = Vec::from_iter(parts.chunk_by(PagePart::is_followed_by));
         for run in runs {
             for parts in run.chunks(inode.get_max_part_count()) {

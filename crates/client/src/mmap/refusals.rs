@@ -30,7 +30,8 @@ impl OpenInode {
             let list_parts = || self.buffer.list_refused_parts(self.get_max_part_count());
             while let Some(parts) = list_parts() {
                 let (start, end) = (parts[0].range.start, parts[parts.len() - 1].range.end);
-                self.admit_write(WritePosition::At(start), end - start)
+                let _charge = self
+                    .admit_write(WritePosition::At(start), end - start)
                     .await?;
                 self.buffer.retry_stores(parts).await?;
                 self.start_merge_task();

@@ -19,12 +19,7 @@ use crate::write::PendingWrites;
 
 impl Client {
     pub async fn get_attributes(&self, inode: InodeId) -> Result<Attributes> {
-        let (mut attributes, mut pending) = self.sample_attributes(inode).await?;
-        if let Some(file) = pending.and_then(|_| self.find_open_inode(inode))
-            && (file.buffer.order_refused_size(attributes.data_version)).await?
-        {
-            (attributes, pending) = self.sample_attributes(inode).await?;
-        }
+        let (attributes, pending) = self.sample_attributes(inode).await?;
         Ok(
             match self.find_superseding_time(&attributes, pending).await? {
                 Some(later) => Attributes {
@@ -90,8 +85,6 @@ impl Client {
             }
             changes.modification_time.get_or_insert(self.get_time());
         }
-        let resized_file = changes.size_bytes.and_then(|_| self.find_open_inode(inode));
-        let _removal = resized_file.map(|file| file.buffer.begin_removal());
         if let Some(time) = changes.modification_time {
             // A change of nothing else is part of the commit, which saves a log entry.
             let time_change = SetAttributes {
@@ -116,7 +109,7 @@ impl Client {
         {
             file.wait_for_commits().await?;
         }
-        let mut pending = self.sample_pending_writes(inode).await;
+        let pending = self.sample_pending_writes(inode).await;
         // An archiver's `fchown` usually changes only the change time, which the writes' commit sets.
         if pending.is_some()
             && let Some(leased) = self.leases().find_attributes(inode)
@@ -131,7 +124,7 @@ impl Client {
                 .or(pending);
             return Ok(self.observe_attributes(leased, pending));
         }
-        let (size_bytes, modification_time) = (changes.size_bytes, changes.modification_time);
+        let (size_bytes, new_owner) = (changes.size_bytes, changes.uid);
         let attributes = match size_bytes.and_then(|_| self.find_open_inode(inode)) {
             Some(inode) => {
                 let attributes = inode.mutate_data(changes).await?;
@@ -148,14 +141,8 @@ impl Client {
                 record.record_local_version(attributes.data_version);
             });
         }
-        // Refused writes are still buffered. The truncation may have removed some.
-        if let Some(time) = modification_time.filter(|_| pending.is_some())
-            && let Some(file) = self.find_open_inode(inode)
-        {
-            if file.buffer.check_refused_writes().is_err() {
-                file.buffer.set_modification_time(time, self.get_time());
-            }
-            pending = file.buffer.get_pending();
+        if let Some(file) = new_owner.and_then(|_| self.find_open_inode(inode)) {
+            file.credit.forget_account();
         }
         Ok(self.observe_attributes(attributes, pending))
     }
@@ -213,8 +200,8 @@ impl Client {
         if let Some(pending) = pending {
             attributes.size_bytes = attributes.size_bytes.max(pending.end_offset);
             // An upper bound: archivers skip the data of a file that reports no blocks.
-            attributes.allocated_bytes =
-                (attributes.allocated_bytes + pending.end_offset).min(attributes.size_bytes);
+            attributes.allocated_bytes = (attributes.allocated_bytes + pending.end_offset)
+                .min(attributes.size_bytes.max(attributes.allocated_bytes));
             let write_time = pending.modification_time;
             if !is_modified_later(attributes.modification_time, write_time, self.get_time()) {
                 attributes.modification_time = write_time;

@@ -117,7 +117,7 @@ mod tests {
 
     fn create_page(data_version: u64) -> ExtentPage {
         ExtentPage {
-            allowed_bytes: None,
+            reserved_bytes: 0,
             attributes: Attributes {
                 data_version,
                 ..create_attributes(InodeId(2))

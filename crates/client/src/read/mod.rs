@@ -81,9 +81,6 @@ impl File {
         };
         let get_version = || self.get_cached_attributes().data_version;
         let data_version = get_version();
-        if range.end > self.get_cached_attributes().size_bytes {
-            inode.buffer.order_refused_size(data_version).await?;
-        }
         if let Some(sample) = inode.buffer.sample_range(&range, data_version) {
             self.check_range(&range)?;
             let buffers = read_committed(sample.end_offset, &sample.writes).await?;
@@ -97,12 +94,9 @@ impl File {
             }
         }
         self.wait_for_range_commits(&range).await?;
-        (inode.buffer.order_refused_writes(&range, get_version())).await?;
-        let sample = inode.buffer.sample_refusals(&range);
+        let parts = inode.buffer.list_uncommitted_parts(&range);
         self.check_range(&range)?;
-        let buffers = read_committed(sample.end_offset, &sample.writes).await?;
-        let buffers = overlay_writes(buffers, range, &sample.writes);
-        overlay_stores(buffers, offset, &sample.refused_parts)
+        overlay_stores(read_committed(0, &[]).await?, offset, &parts)
     }
 
     /// Shortens a read that starts inside the known size to end there, so that it needs no RPC.
@@ -145,7 +139,6 @@ impl File {
     /// any other consists of whole blocks.
     pub async fn seek(&self, offset: u64, target: SeekTarget) -> Result<u64> {
         self.inode.wait_for_commits().await?;
-        self.inode.commit_refused_writes().await?;
         self.check_range(&(offset..u64::MAX))?;
         let round_down = |offset| offset - offset % SEEK_BLOCK_BYTES;
         let mut position = round_down(offset);

@@ -1,20 +1,14 @@
-//! Free space, from the map leader's usage summary.
+//! Free space and quotas: what `statfs` shows, and the credit for writes.
 
-pub(crate) mod quota;
+mod credit;
 
 use std::time::Duration;
 
-use shinglefs_protocol::cluster::ClusterUsage;
+use shinglefs_protocol::InodeId;
 use shinglefs_protocol::quota::{Amount, GetTreeQuotas};
-use shinglefs_protocol::{FileError, InodeId, Result};
-use tokio::time::{Instant, sleep};
 
 use crate::Client;
 
-/// The interval of the shards' reports.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The summary reflects a deletion within this time.
-const REPORT_DELAY: Duration = Duration::from_millis(300);
 /// Covers an election, and keeps `df` working while a shard is down.
 const QUOTA_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -35,7 +29,7 @@ impl Client {
         let usage = self.cluster().fetch_usage().await;
         SpaceStatistics {
             capacity_bytes: usage.capacity_bytes,
-            free_bytes: usage.capacity_bytes.saturating_sub(usage.live_bytes),
+            free_bytes: usage.capacity_bytes.saturating_sub(usage.get_used_bytes()),
             available_bytes: usage.get_reported_available_bytes(),
             inode_count: usage.inode_count,
             free_inode_count: None,
@@ -67,34 +61,4 @@ impl Client {
         }
         statistics
     }
-
-    /// Whether the cached summary has space for `length_bytes`.
-    pub(crate) fn has_space(&self, length_bytes: u64) -> bool {
-        can_store(&self.cluster().get_usage(), length_bytes)
-    }
-
-    /// Waits for the space of earlier deletions, and fails with `NoSpace` if `length_bytes` still do not fit.
-    pub(crate) async fn check_space(&self, length_bytes: u64) -> Result<()> {
-        if self.has_space(length_bytes) {
-            return Ok(());
-        }
-        let start_time = Instant::now();
-        loop {
-            let usage = self.cluster().fetch_usage().await;
-            if can_store(&usage, length_bytes) {
-                return Ok(());
-            }
-            if length_bytes > usage.capacity_bytes
-                || start_time.elapsed() >= usage.get_full_timeout().max(REPORT_DELAY)
-            {
-                return Err(FileError::NoSpace.into());
-            }
-            sleep(POLL_INTERVAL).await;
-        }
-    }
-}
-
-/// A capacity of zero means that the map leader has no drive reports yet.
-fn can_store(usage: &ClusterUsage, length_bytes: u64) -> bool {
-    usage.capacity_bytes == 0 || usage.available_bytes() >= length_bytes
 }

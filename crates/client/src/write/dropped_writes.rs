@@ -58,10 +58,6 @@ impl DroppedWrites {
         self.failed_writer_count -= usize::from(drop_count < self.drop_count);
     }
 
-    pub(super) fn has_writers(&self) -> bool {
-        self.writer_count > 0
-    }
-
     /// Call it before [`Self::add_ranges`].
     pub(super) fn add_appended_bytes(&mut self, length_bytes: u64) {
         self.appended_bytes = u64::from(self.has_appends) * self.appended_bytes + length_bytes;

@@ -14,7 +14,6 @@ mod packing;
 mod refused_stores;
 mod required_locks;
 mod shard_buffer;
-pub(crate) mod write_through;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -27,7 +26,7 @@ use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::{Lifetime, Stream};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
-use shinglefs_segment::SegmentWriter;
+use shinglefs_segment::{SegmentWriter, WaitLog};
 use shinglefs_session::Sessions;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -35,6 +34,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub(crate) use dropped_writes::DroppedWrites;
 pub use dropped_writes::ErrorReport;
 use file_state::FileState;
+pub(crate) use file_state::charges::WriteCharge;
 pub(crate) use file_state::late_writes::{ChangeReport, DatedChange};
 pub(crate) use file_state::stores::{ConflictingChunk, PagePart, Stores};
 pub use required_locks::LockRequirement;
@@ -42,8 +42,6 @@ use shard_buffer::ShardBuffer;
 
 /// Charged to the budget for each write, to bound the bookkeeping of tiny writes.
 const WRITE_OVERHEAD_BYTES: usize = 128;
-/// The limit on the refused writes of all files. They leave the budget, so that they stall no other file.
-const MAX_REFUSED_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WritePosition {
@@ -89,7 +87,6 @@ struct Context {
     parameters: ClusterParameters,
     budget: Arc<Semaphore>,
     budget_bytes: usize,
-    refusal_budget: Arc<Semaphore>,
     /// The number of writes that wait for `budget`.
     stalled_write_count: watch::Sender<usize>,
     is_closed: AtomicBool,
@@ -122,7 +119,6 @@ impl WritePipeline {
             sessions,
             budget: Arc::new(Semaphore::new(buffer_bytes)),
             budget_bytes: buffer_bytes,
-            refusal_budget: Arc::new(Semaphore::new(MAX_REFUSED_BYTES)),
             stalled_write_count: watch::Sender::new(0),
             is_closed: AtomicBool::new(false),
             replacement_count: AtomicU64::new(0),
@@ -152,6 +148,10 @@ impl WritePipeline {
             .clone();
         shard.open_file(inode, lifetime);
         FileBuffer::new(shard, inode, u64::MAX)
+    }
+
+    pub(crate) fn waits(&self) -> &WaitLog {
+        self.context.writer.waits()
     }
 
     /// Makes every later write fail.
@@ -215,9 +215,6 @@ impl Registration {
         if self.is_writer.swap(false, Ordering::Relaxed) {
             self.shard.change_file(self.inode, |file| {
                 file.dropped_writes.remove_writer(self.drop_count);
-                if !file.dropped_writes.has_writers() {
-                    file.drop_refused_writes();
-                }
             });
         }
     }
@@ -227,16 +224,6 @@ impl Drop for Registration {
     fn drop(&mut self) {
         self.close_writer();
         self.shard.close_file(self.inode);
-    }
-}
-
-/// While it exists, no retry of refused writes starts.
-pub(crate) struct RemovalGuard(FileBuffer);
-
-impl Drop for RemovalGuard {
-    fn drop(&mut self) {
-        self.0
-            .access_file(|file| file.refused_writes.removal_count -= 1);
     }
 }
 
@@ -294,52 +281,21 @@ impl FileBuffer {
         buffer
     }
 
-    /// Records the close of a handle. The last writable one drops the refused writes.
+    /// Records the close of a handle.
     pub(crate) fn close_writer(&self) {
         self.0.close_writer();
     }
 
-    /// See [`FileState::has_failed_close`].
-    pub(crate) fn has_failed_close(&self) -> bool {
-        self.access_file(|file| file.has_failed_close())
-    }
-
-    /// Fails while refused writes are buffered.
-    pub(crate) fn check_refused_writes(&self) -> Result<()> {
-        self.access_file(|file| file.check_refused_writes())
-    }
-
-    pub(crate) fn record_refusal_report(&self, report: ErrorReport) {
-        self.access_file(|file| file.refused_writes.record_report(report));
-    }
-
-    /// Call it before [`Self::wait_for_commits`], and hold the result until [`Self::record_version`].
-    pub(crate) fn begin_removal(&self) -> RemovalGuard {
-        self.access_file(|file| file.refused_writes.removal_count += 1);
-        RemovalGuard(self.clone())
-    }
-
-    /// Waits until every earlier write is committed, refused or dropped. It retries none.
+    /// Waits until every earlier write is committed or dropped.
     pub(crate) async fn wait_for_commits(&self) {
-        let begin_flush =
-            |file: &mut FileState| (!file.is_awaiting_retry()).then(|| file.begin_flush());
-        if let Some(sequence) = self.access_file(begin_flush) {
-            let Registration { shard, inode, .. } = &*self.0;
-            (shard.wait_for_file(*inode, |file| file.poll_flush(sequence))).await;
-        }
+        let Registration { shard, inode, .. } = &*self.0;
+        let sequence = self.access_file(FileState::begin_flush);
+        (shard.wait_for_file(*inode, |file| file.poll_flush(sequence))).await;
     }
 
-    /// Returns the refused writes in `range`, and all uncommitted stores there.
-    pub(crate) fn sample_refusals(&self, range: &Range<u64>) -> BufferSample {
-        self.access_file(|file| {
-            let pending = (file.get_pending()).filter(|_| file.check_refused_writes().is_err());
-            BufferSample {
-                writes: (pending.and_then(|_| file.read_pending(range.clone())))
-                    .unwrap_or_default(),
-                end_offset: pending.map_or(0, |pending| pending.end_offset),
-                refused_parts: file.list_uncommitted_parts(range),
-            }
-        })
+    /// Returns the buffered and the refused stores in `range`.
+    pub(crate) fn list_uncommitted_parts(&self, range: &Range<u64>) -> Vec<PagePart> {
+        self.access_file(|file| file.list_uncommitted_parts(range))
     }
 
     pub(crate) fn set_unprivileged(&self, is_unprivileged: bool) {
@@ -544,7 +500,6 @@ impl FileBuffer {
     /// the bytes of `removed_range`.
     pub fn record_version(&self, version: u64, removed_range: Range<u64>) {
         self.0.shard.change_file(self.0.inode, |file| {
-            file.remove_refused_range(&removed_range, removed_range.end < u64::MAX);
             file.local_versions.add_version(version);
             file.removal_version = file.removal_version.max(version);
             file.refused_stores.remove_range(&removed_range);
@@ -568,15 +523,6 @@ impl FileBuffer {
     /// because another mount may hold the lock by then.
     pub fn require_session(&self, session: Option<SessionId>) {
         self.access_file(|file| file.required_session = session);
-    }
-
-    /// Removes the refused bytes of a `write` that returns the error.
-    pub(crate) fn discard_refused_range(&self, range: &Range<u64>) {
-        (self.0.shard).change_file(self.0.inode, |file| file.remove_refused_range(range, false));
-    }
-
-    pub(crate) fn drop_refused_writes(&self) {
-        (self.0.shard).change_file(self.0.inode, FileState::drop_refused_writes);
     }
 
     /// Drops every uncommitted write, with `error` as the cause.

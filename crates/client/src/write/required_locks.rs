@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use shinglefs_protocol::{InodeId, Result};
+use shinglefs_protocol::Result;
 
 use super::FileBuffer;
 use super::file_state::FileState;
@@ -32,43 +32,17 @@ impl FileBuffer {
         })
     }
 
-    pub(crate) fn list_required_locks(&self) -> Vec<Arc<ExclusiveLock>> {
-        let get_lock = |requirement: &LockRequirement| requirement.lock.clone();
-        self.access_file(|file| file.required_locks.values().map(get_lock).collect())
-    }
-
-    /// Whether the file has buffered writes that depend on any of `locks`.
-    pub(crate) fn has_dependent_writes(&self, locks: &[Arc<ExclusiveLock>]) -> bool {
-        self.get_pending().is_some() && self.requires_any_lock(locks)
-    }
-
-    /// Whether a write in progress depends on the lock of a file for which `is_selected` holds.
-    pub(crate) fn requires_file_lock(&self, is_selected: impl Fn(InodeId) -> bool) -> bool {
-        self.access_file(|file| {
-            (file.required_locks.values()).any(|requirement| {
-                is_selected(requirement.lock.inode())
-                    && Arc::strong_count(&requirement.references) > 1
-            })
-        })
-    }
-
     fn requires_any_lock(&self, locks: &[Arc<ExclusiveLock>]) -> bool {
         self.access_file(|file| {
             (locks.iter()).any(|lock| file.required_locks.contains_key(&Arc::as_ptr(lock).addr()))
         })
     }
 
-    /// Waits until the writes that depend on any of `locks` are committed, refused or dropped. Fails if they
-    /// are refused.
-    pub(crate) async fn wait_for_dependent_commits(
-        &self,
-        locks: &[Arc<ExclusiveLock>],
-    ) -> Result<()> {
+    /// Waits until the writes that depend on any of `locks` are committed or dropped.
+    pub(crate) async fn wait_for_dependent_commits(&self, locks: &[Arc<ExclusiveLock>]) {
         if self.requires_any_lock(locks) {
             self.wait_for_commits().await;
-            self.check_refused_writes()?;
         }
-        Ok(())
     }
 }
 

@@ -8,7 +8,6 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::file::{Attributes, CommitWrites, MAX_EXTENT_COUNT};
-use shinglefs_protocol::quota::RefreshUsage;
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use tokio::sync::Notify;
@@ -32,13 +31,6 @@ pub(super) struct ShardBuffer {
     state: Mutex<State>,
     /// Wakes [`Self::run`].
     pub(super) changed: Notify,
-}
-
-/// Why the shard refused an update that may succeed after another request.
-enum RetryCause {
-    Conflict,
-    /// Other shards may have freed the quota since their last report.
-    UnconfirmedUsage,
 }
 
 #[derive(Default)]
@@ -70,6 +62,7 @@ impl State {
 
     /// Call it after a file may have become clean, complete, incomplete or unreferenced.
     fn update_indexes(&mut self, inode: InodeId) {
+        self.get_file(inode).release_charges();
         let file = &self.files[&inode];
         let is_incomplete = file.dropped_writes.is_incomplete();
         match is_incomplete {
@@ -144,7 +137,6 @@ impl ShardBuffer {
         }
         let file = state.get_file(inode);
         file.dropped_writes.check_handle(handle.drop_count)?;
-        file.check_refused_writes()?;
         file.known_version = (file.known_version).max(handle.known_version.load(Ordering::Relaxed));
         let previous_bytes = count_bulk_bytes(file, parameters);
         file.remove_unused_locks();
@@ -161,17 +153,17 @@ impl ShardBuffer {
         Ok(())
     }
 
-    /// Fails if the file has a refusal or a drop during the call, or has had more drops than `drop_count`.
+    /// Fails if the file has a drop during the call, or has had more drops than `drop_count`.
     pub(super) async fn flush_file(&self, inode: InodeId, drop_count: u64) -> Result<()> {
-        let (sequence, drop_count, refusal_count) = self.access_file(inode, |file| {
-            let drop_count = drop_count.min(file.dropped_writes.drop_count());
-            let refusal_count = file.refused_writes.refusal_count();
-            (file.retry_refused_writes()).map(|()| (file.begin_flush(), drop_count, refusal_count))
-        })?;
+        let (sequence, drop_count) = self.access_file(inode, |file| {
+            (
+                file.begin_flush(),
+                drop_count.min(file.dropped_writes.drop_count()),
+            )
+        });
         let poll = |file: &mut FileState| {
             file.poll_flush(sequence)?;
-            let result = file.dropped_writes.check_handle(drop_count);
-            Some(result.and(file.refused_writes.check_refusals(refusal_count)))
+            Some(file.dropped_writes.check_handle(drop_count))
         };
         self.wait_for_file(inode, poll).await
     }
@@ -277,7 +269,7 @@ impl ShardBuffer {
             {
                 _ if !file.has_chunk(sequence) => {}
                 Ok(written) => file.mark_written(sequence, written),
-                Err(error) => file.refuse_writes(error.clone(), &self.context.refusal_budget),
+                Err(error) => file.fail_writes(error.clone()),
             }
             state.release_file(inode);
         }
@@ -339,30 +331,23 @@ impl ShardBuffer {
         };
         let result = self.context.sessions.mutate_if(request, poll_locks).await;
         drop(wait);
-        let retries = self.apply_commit_result(inodes, updated_inodes, result);
+        let conflicts = self.apply_commit_result(inodes, updated_inodes, result);
         join_all(
-            retries
+            conflicts
                 .into_iter()
-                .map(|(inode, cause)| self.prepare_retry(inode, cause)),
+                .map(|inode| self.resolve_conflict(inode)),
         )
         .await;
     }
 
-    async fn prepare_retry(&self, inode: InodeId, cause: RetryCause) {
-        match cause {
-            RetryCause::Conflict => self.resolve_conflict(inode).await,
-            RetryCause::UnconfirmedUsage => self.refresh_usage(inode).await,
-        }
-    }
-
-    /// Returns the files whose commit [`Self::prepare_retry`] must end.
+    /// Returns the files whose commit [`Self::resolve_conflict`] must end.
     fn apply_commit_result(
         &self,
         inodes: Vec<InodeId>,
         updated_inodes: Vec<InodeId>,
         result: Result<Vec<Result<Attributes, FileError>>>,
-    ) -> BTreeMap<InodeId, RetryCause> {
-        let (mut state, mut retries) = (self.state.lock(), BTreeMap::new());
+    ) -> BTreeSet<InodeId> {
+        let (mut state, mut conflicts) = (self.state.lock(), BTreeSet::new());
         let environment = self.context.sessions.cluster().environment();
         state.commit_count -= 1;
         let mut sizes_bytes = BTreeMap::new();
@@ -382,16 +367,13 @@ impl ShardBuffer {
                 Err(_) if !file.has_committing_chunks() => {}
                 Err(FileError::WriteConflict)
                     if !file.is_late(environment) && file.begin_merge() => {}
-                Err(FileError::WriteConflict) => _ = retries.insert(inode, RetryCause::Conflict),
-                Err(FileError::QuotaExceeded) if file.begin_usage_refresh() => {
-                    _ = retries.insert(inode, RetryCause::UnconfirmedUsage)
-                }
-                Err(error) => file.refuse_writes((*error).into(), &self.context.refusal_budget),
+                Err(FileError::WriteConflict) => _ = conflicts.insert(inode),
+                Err(error) => file.fail_writes((*error).into()),
             }
         }
         for inode in inodes
             .into_iter()
-            .filter(|inode| !retries.contains_key(inode))
+            .filter(|inode| !conflicts.contains(inode))
         {
             let file = state.get_file(inode);
             file.is_commit_in_flight = false;
@@ -400,6 +382,8 @@ impl ShardBuffer {
                 _ if !file.has_committing_chunks() => file.commit_count += 1,
                 Ok(_) => file.finish_commit(sizes_bytes.get(&inode).copied().unwrap_or(0)),
                 Err(Error::LeaseLost { segments }) => file.retry_commit(segments),
+                // The voters' drives are full, and have logged nothing.
+                Err(Error::File(FileError::NoSpace)) => file.retry_commit(&[]),
                 Err(Error::SessionExpired { .. }) if file.is_commit_idempotent() => {
                     file.retry_commit(&[])
                 }
@@ -410,24 +394,7 @@ impl ShardBuffer {
             }
             state.release_file(inode);
         }
-        retries
-    }
-
-    /// Waits while any shard has no leader, so it must not count toward [`MAX_COMMIT_COUNT`].
-    async fn refresh_usage(&self, inode: InodeId) {
-        let (cluster, shard) = (self.context.sessions.cluster(), self.shard);
-        let wait = (self.context.writer.waits()).begin_wait(shard, WaitCause::Shard(shard));
-        let result = cluster.call_shard(&RefreshUsage { inode }).await;
-        drop(wait);
-        let mut state = self.state.lock();
-        let file = state.get_file(inode);
-        file.is_commit_in_flight = false;
-        match result {
-            _ if !file.has_committing_chunks() => {}
-            Ok(()) => file.retry_commit(&[]),
-            Err(error) => file.fail_writes(error),
-        }
-        state.release_file(inode);
+        conflicts
     }
 
     async fn resolve_conflict(&self, inode: InodeId) {

@@ -312,7 +312,8 @@ async fn check_file(cluster: &ClusterClient, inode: InodeId) -> Result<Vec<Strin
             }
         }
         data_versions.insert(page.attributes.data_version);
-        (offset, allocated_bytes) = (page.end_offset, page.attributes.allocated_bytes);
+        allocated_bytes = page.attributes.allocated_bytes - page.reserved_bytes;
+        offset = page.end_offset;
     }
     if data_versions.len() == 1 && extent_bytes != allocated_bytes {
         problems.push(format!(

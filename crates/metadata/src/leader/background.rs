@@ -59,6 +59,7 @@ impl ShardLeader {
             self.request_rate.decay_average();
             self.leases.remove_expired_leases();
             self.expire_pending_columns();
+            self.expire_credits();
             if let Err(error) = self.expire_sessions(EXPIRY_INTERVAL).await {
                 tracing::debug!(shard = %self.shard, %error, "expiry failed");
             }

@@ -50,7 +50,7 @@ impl ShardLeader {
     }
 
     /// Returns the setting, or less if the voters' drives can hold no larger snapshot.
-    fn get_memory_cap_bytes(&self) -> u64 {
+    pub(super) fn get_memory_cap_bytes(&self) -> u64 {
         let cap_bytes = self.config.shard_memory_cap_bytes;
         let fill_ratio = self.group.get_fill_ratio();
         if fill_ratio < 1.0 {

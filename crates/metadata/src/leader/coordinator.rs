@@ -143,7 +143,10 @@ impl ShardLeader {
                     // An inode whose shard is full or unreachable is created on another one.
                     if let Operation::Create(request) = &operation
                         && let Some(shard) = request.inode_shard
-                        && error != FileError::QuotaExceeded.into()
+                        && !matches!(
+                            error,
+                            Error::QuotaUnconfirmed | Error::File(FileError::QuotaExceeded)
+                        )
                     {
                         refusing_shards.push(shard);
                         transient_error = transient_error.or(error.is_transient().then_some(error));

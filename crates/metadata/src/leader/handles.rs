@@ -124,6 +124,15 @@ impl HandleTable {
         (self.holder_counts.get(&inode)).is_some_and(|&count| count > own_count)
     }
 
+    /// Whether each session that an earlier leader has served has reported to this one since.
+    pub fn are_all_asserted(&self) -> bool {
+        !self.sessions.values().any(|session| session.is_unasserted)
+    }
+
+    pub fn is_silent(&self, session: SessionId) -> bool {
+        (self.sessions.get(&session)).is_none_or(|session| session.idle_time > SILENCE_TIMEOUT)
+    }
+
     pub fn is_deleting(&self, inode: InodeId) -> bool {
         self.chosen_orphans.contains(&inode)
     }
@@ -268,10 +277,10 @@ impl HandleTable {
         if orphans.is_empty() {
             return Vec::new();
         }
-        let first_inode = if self.sessions.values().any(|session| session.is_unasserted) {
-            self.first_new_inode
-        } else {
+        let first_inode = if self.are_all_asserted() {
             InodeId::default()
+        } else {
+            self.first_new_inode
         };
         for inode in orphans.range(first_inode..) {
             if self.chosen_orphans.len() >= max_count {
@@ -307,6 +316,7 @@ mod tests {
         KeepAlive {
             term_start: None,
             has_clock_stepped: false,
+            credits: Default::default(),
             shard: ShardId::ROOT,
             session: SESSION,
             sequence,
@@ -381,7 +391,7 @@ mod tests {
             let request = KeepAlive {
                 sequence,
                 open_inodes,
-                ..first_request
+                ..first_request.clone()
             };
             table.renew_session(&request, TERM).unwrap();
             assert_eq!(is_deleted_after_grace_period(&mut table).await, is_applied);

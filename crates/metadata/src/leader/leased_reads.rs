@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use shinglefs_protocol::file::{
-    Attributes, CreateLeasedFile, CreatedEntry, DirectoryPage, FileKind, GetAttributes,
-    ListDirectory, LookUp, LookUpResponse, ReadDirectory,
+    Attributes, CreateLeasedFile, CreatedEntry, CreatedFile, DirectoryPage, FileKind,
+    GetAttributes, ListDirectory, LookUp, LookUpResponse, ReadDirectory,
 };
 use shinglefs_protocol::lease::{CacheKey, LeaseHolder, Leased, Recalls, WaitForRecalls};
 use shinglefs_protocol::session::SessionRequest;
@@ -138,19 +138,25 @@ impl ShardLeader {
             mutation,
             deadline,
         }: SessionRequest<CreateLeasedFile>,
-    ) -> Result<Leased<CreatedEntry>> {
+    ) -> Result<Leased<CreatedFile>> {
         self.check_deadline(deadline).await?;
-        let CreateLeasedFile { holder, request } = mutation;
+        let CreateLeasedFile {
+            holder,
+            request,
+            balance,
+        } = mutation;
         let (parent, name) = (request.parent, request.name.clone());
         let execution = (self.clone()).change_namespace(id, Operation::Create(request), Vec::new());
         let entry: CreatedEntry = self.execute_mutation(id, execution).await?;
+        let credit = self.grant_creation_credit(id.session, entry.attributes.inode, balance);
+        let file = CreatedFile { entry, credit };
         // The mount counts the renewal from before this commit, and so from before any later term.
         self.read_and_grant(holder, |_, state| {
             match resolve_name(state, parent, &name) {
-                Ok((found, grants)) if found.attributes == Some(entry.attributes) => {
-                    Ok((entry, grants))
+                Ok((found, grants)) if found.attributes == Some(file.entry.attributes) => {
+                    Ok((file, grants))
                 }
-                _ => Ok((entry, Vec::new())),
+                _ => Ok((file, Vec::new())),
             }
         })
     }

@@ -12,6 +12,7 @@ mod background;
 mod capacity;
 mod columns;
 mod coordinator;
+mod credits;
 mod drain;
 mod expiry_clock;
 mod explicit_times;
@@ -137,6 +138,7 @@ pub struct ShardLeader {
     /// Nothing else is locked while this is.
     inode_placer: Mutex<InodePlacer>,
     pub(crate) request_rate: RequestRate,
+    credits: credits::Credits,
     quota_state: quotas::QuotaState,
     poll_state: quota_refusals::PollState,
     trash_limits: trash::TrashLimits,
@@ -215,6 +217,7 @@ impl ShardLeader {
             term,
             lock_queues: Mutex::new(group.read(LockQueues::new)),
             idle_time_mutex: Default::default(),
+            credits: group.read(credits::Credits::new),
             trash_limits: group.read(trash::TrashLimits::new),
             group,
             cluster,
@@ -270,11 +273,13 @@ impl ShardLeader {
     pub fn get_report(&self) -> ShardReport {
         let report = self.get_load_report();
         let allocation = self.allocator.lock().get_report();
-        ShardReport {
+        let mut report = ShardReport {
             allocation,
             is_freeing_space: self.is_freeing_space(),
             ..report
-        }
+        };
+        self.access_credits(|table, _| table.add_to_report(&mut report, Instant::now()));
+        report
     }
 
     /// Returns an O(1) clone of the segment table.
@@ -350,12 +355,15 @@ impl ShardLeader {
 
     /// Commits and applies `action`. Only a `NotLeader` error leaves it in doubt.
     async fn propose(&self, action: Action) -> Result<Result<Applied, Refusal>> {
-        // The mount confirms the refusal of a write itself, so that its other files need not wait.
+        let mut _waiter = None;
         if !matches!(action, Action::Mutate(_, Change::CommitWrites(_)))
             && (self.group).read(|state| !state.quota_table().quotas.is_empty())
         {
             match self.commit_command(action.clone(), true).await? {
                 Err(Refusal::UnconfirmedUsage) => Box::pin(self.confirm_usage()).await?,
+                Err(Refusal::NoAllotment(account)) => {
+                    _waiter = Some(Box::pin(self.wait_for_inode_allotment(account)).await)
+                }
                 outcome => return Ok(outcome),
             }
         }

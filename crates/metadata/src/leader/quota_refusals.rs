@@ -11,8 +11,8 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::quota::{QuotaKey, RefreshUsage};
-use shinglefs_protocol::{InodeId, Result, ShardId, TreeId, define_queries};
-use tokio::time::{Instant, sleep};
+use shinglefs_protocol::{Error, InodeId, Result, ShardId, TreeId, define_queries};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::ShardLeader;
 use super::quotas::EXCHANGE_INTERVAL;
@@ -20,6 +20,9 @@ use crate::state::{Action, Operation, QuotaAction};
 
 /// The longest that a refusal waits for usage to be released. A link search reads all entries, which can take minutes.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A mutation holds a slot of its session's window for this long while a shard has no leader.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Makes `shard` exchange its quotas and usage now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,7 +139,10 @@ impl ShardLeader {
             let headroom = self.get_quota_table().find_headroom(*key);
             headroom.is_some_and(|headroom| headroom.inode_count == 0)
         };
-        self.wait_for_releases(has_no_inodes).await
+        match timeout(CONFIRMATION_TIMEOUT, self.wait_for_releases(has_no_inodes)).await {
+            Ok(Ok(())) => Ok(()),
+            _ => Err(Error::QuotaUnconfirmed),
+        }
     }
 
     pub(crate) async fn refresh_usage(self: Arc<Self>, request: RefreshUsage) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Exchanges quotas and usage with the root's shard, and scans new trees.
+//! Exchanges quotas, usage and allotments with the root's shard, and scans new trees.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use imbl::OrdMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::quota::{
@@ -13,9 +14,10 @@ use shinglefs_protocol::quota::{
     RescanTrees, SynchronizeQuotas,
 };
 use shinglefs_protocol::{Error, InodeId, Result, ShardId, TreeId, define_queries};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::ShardLeader;
+use super::credits::allotment::Claim;
 use super::link_searches::StartLinkSearch;
 use super::quota_ledger::{
     ExchangeQuotas, ExchangeResponse, QuotaLedger, QuotaRows, Version, list_changed_rows,
@@ -40,11 +42,18 @@ define_queries! {
     664: AssignTree => (), Node, |request| request.shard;
 }
 
+/// What the root's shard knows of this one.
+#[derive(Default)]
+struct ReportedState {
+    table: QuotaTable,
+    claims: OrdMap<QuotaKey, Claim>,
+}
+
 #[derive(Default)]
 struct ExchangeState {
     request_count: u64,
-    /// The table that the last request reported, and the version of its response.
-    acknowledged: Option<(QuotaTable, Version)>,
+    /// With the version of the last response.
+    acknowledged: Option<(ReportedState, Version)>,
 }
 
 #[derive(Default)]
@@ -105,13 +114,33 @@ impl ShardLeader {
         ))
     }
 
+    async fn commit_rows(
+        &self,
+        rows: &[(QuotaKey, Amount)],
+        create_action: fn(Vec<(QuotaKey, Amount)>) -> QuotaAction,
+    ) -> Result<()> {
+        for batch in rows.chunks(MAX_BATCH_LENGTH) {
+            self.commit_quota_action(create_action(batch.to_vec()))
+                .await?;
+        }
+        Ok(())
+    }
+
     /// Returns `ExchangeResponse::is_complete`. After a failure, the next exchange sends all rows.
     pub(super) async fn exchange_quotas(&self) -> Result<bool> {
         let mut exchange = self.quota_state.exchange.lock().await;
-        let table = self.get_quota_table();
+        let shard_count = self.cluster.get_map().shards.len();
+        let plan = self.access_credits(|credits, _| credits.plan_allotments(shard_count));
+        self.commit_rows(&plan.lowered, QuotaAction::SetAllotments)
+            .await?;
+        // An allotment that is in doubt could still be applied after this report.
+        let table = self.read_settled(|_, state| Ok(state.quota_table().clone()))?;
+        let mut claims = self.access_credits(|credits, _| credits.collect_claims());
         let ExchangeResponse {
             version,
             mut rows,
+            remote_needs,
+            allotments,
             is_complete,
         } = loop {
             let (reported, known_version) = exchange.acknowledged.take().unzip();
@@ -122,9 +151,11 @@ impl ShardLeader {
                 sequence: (self.term, exchange.request_count),
                 known_version,
                 rows: QuotaRows {
-                    quotas: list_changed_rows(&reported.quotas, &table.quotas),
-                    usage: list_changed_rows(&reported.local_usage, &table.local_usage),
+                    quotas: list_changed_rows(&reported.table.quotas, &table.quotas),
+                    usage: list_changed_rows(&reported.table.local_usage, &table.local_usage),
                 },
+                claims: list_changed_rows(&reported.claims, &claims),
+                demands: plan.demands.clone(),
             };
             match self.call_shard(&request).await? {
                 Some(response) => break response,
@@ -137,11 +168,16 @@ impl ShardLeader {
         rows.usage.retain(|&(key, usage)| {
             current.find_limit(key).is_some() && usage != current.get_remote_usage(key)
         });
-        for batch in rows.usage.chunks(MAX_BATCH_LENGTH) {
-            self.commit_quota_action(QuotaAction::SetRemoteUsage(batch.to_vec()))
-                .await?;
+        self.commit_rows(&rows.usage, QuotaAction::SetRemoteUsage)
+            .await?;
+        self.access_credits(|credits, _| credits.set_remote_needs(remote_needs));
+        self.commit_rows(&allotments, QuotaAction::SetAllotments)
+            .await?;
+        self.credits.allotment_raised.notify_waiters();
+        for (key, allotment) in allotments {
+            claims.entry(key).or_default().allotment = allotment;
         }
-        exchange.acknowledged = Some((table, version));
+        exchange.acknowledged = Some((ReportedState { table, claims }, version));
         (self.quota_state.has_complete_usage)
             .fetch_or(is_complete || current.quotas.is_empty(), SeqCst);
         Ok(is_complete)
@@ -170,7 +206,8 @@ impl ShardLeader {
                     }
                 }
             }
-            sleep(EXCHANGE_INTERVAL).await;
+            // An elapsed timeout is the idle case, not a failure.
+            let _ = timeout(EXCHANGE_INTERVAL, self.credits.demand_added.notified()).await;
         }
     }
 
@@ -181,6 +218,7 @@ impl ShardLeader {
         while !self.exchange_quotas().await? {
             sleep(EXCHANGE_INTERVAL).await;
         }
+        self.wait_for_recalled_credit().await;
         self.synchronize_shard().await?;
         Ok(self.group.read(ShardState::clone).get_quota_report())
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shinglefs_protocol::activity::{Holder, ListHolders, MAX_HOLDER_COUNT};
 use shinglefs_protocol::session::{
-    CloseSession, KeepAlive, OpenSession, TermTime, WORKER_MOUNT_ID,
+    CloseSession, KeepAlive, OpenSession, Renewal, TermTime, WORKER_MOUNT_ID,
 };
 use shinglefs_protocol::{Error, Result, SessionId};
 use tokio::time::Instant;
@@ -68,8 +68,10 @@ impl ShardLeader {
             .await
     }
 
-    pub(crate) async fn renew_session(self: Arc<Self>, request: KeepAlive) -> Result<TermTime> {
+    pub(crate) async fn renew_session(self: Arc<Self>, request: KeepAlive) -> Result<Renewal> {
         self.confirm_leadership().await?;
+        // Before the session counts as asserted.
+        let credits = self.answer_credit_report(request.session, &request.credits);
         let is_idle_time_recorded = self.read_settled(|soft, state| {
             let mount_id = state.get_mount_id(request.session)?;
             if mount_id != WORKER_MOUNT_ID {
@@ -89,7 +91,8 @@ impl ShardLeader {
         if is_idle_time_recorded {
             Box::pin(self.record_idle_times()).await?;
         }
-        Ok(self.get_term_time())
+        let time = self.get_term_time();
+        Ok(Renewal { time, credits })
     }
 
     async fn record_idle_times(&self) -> Result<()> {

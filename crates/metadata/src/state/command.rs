@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shinglefs_protocol::credit::Account;
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::{
     ChangeRange, CommitWrites, CreateInode, CreateLink, EntryTarget, ExpectedEntry, RemoveEntry,
@@ -201,6 +202,8 @@ pub enum Refusal {
     Outdated,
     /// The command may exceed a quota, but other shards may have freed it since their last report.
     UnconfirmedUsage,
+    /// The quotas have an inode left, but this shard has not been allotted it.
+    NoAllotment(Account),
     /// A rename or link crosses the boundary of a tree after `last_scanned_tree`.
     UnscannedTree,
 }

@@ -336,7 +336,8 @@ impl ShardState {
         let file = self.get_inode(inode).expect("the inode was validated");
         let mut totals = TotalsChange::default();
         if range.start == 0 && range.end >= file.size_bytes {
-            totals.allocated_bytes -= file.allocated_bytes as i64;
+            let reserved_bytes = self.reservations.get_inode_bytes(inode);
+            totals.allocated_bytes -= (file.allocated_bytes - reserved_bytes) as i64;
             totals.extent_count -= file.extent_count as i32;
         } else {
             self.subtract_extents(inode, range.clone(), &mut totals);
@@ -409,6 +410,7 @@ impl ShardState {
         mut origin: ExtentOrigin,
     ) {
         let range = extent.file_offset..extent.end_offset();
+        self.release_reservation(inode, range.clone());
         let mut totals = self.clip_extents(inode, range.clone());
         self.discarded_ranges.remove_range(inode, range);
         if let Some(previous) = self.find_previous_extent(inode, extent.file_offset)

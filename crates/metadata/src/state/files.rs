@@ -16,7 +16,7 @@ use shinglefs_protocol::segment::{count_unmapped_bytes, hash_extents};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 
 use super::extents::ExtentOrigin;
-use super::inode::{WRITTEN_UNLINKED_BIT, convert_to_timestamp};
+use super::inode::convert_to_timestamp;
 use super::lifetime::parse_lifetime;
 use super::{Context, Refusal, RulesVersion, ShardState, check_condition};
 
@@ -97,10 +97,13 @@ impl ShardState {
             if size_bytes == 0 {
                 self.record_replacement(request.inode, request.inode);
             }
+            if size_bytes <= attributes.size_bytes {
+                self.release_reservation(request.inode, size_bytes..u64::MAX);
+            }
             self.unmap_range(request.inode, size_bytes..u64::MAX);
         }
         if let Some(uid) = request.uid {
-            self.change_charged_fields(request.inode, |inode| inode.uid = uid);
+            self.change_owner(request.inode, uid);
         }
         let inode = self.touch_inode(request.inode, context.time);
         let old_size_bytes = inode.size_bytes;
@@ -153,7 +156,11 @@ impl ShardState {
                 });
                 check_condition(!is_split, FileError::NoSpace)?;
             }
+            self.release_reservation(request.inode, request.offset..end);
             self.unmap_range(request.inode, request.offset..end);
+        }
+        if request.is_reserved {
+            self.reserve_range(request.inode, request.offset..end);
         }
         let file = self.touch_inode(request.inode, context.time);
         if request.is_privilege_cleared {
@@ -253,8 +260,12 @@ impl ShardState {
         Some((usage, allowance))
     }
 
-    /// Exact for one update. Counts several as if they had the same quotas.
+    /// Exact for one update. Counts several as if they had the same quotas. Since [`RulesVersion::V7`], each
+    /// write has had credit.
     pub(super) fn may_exceed_quota(&self, updates: &[FileUpdate]) -> bool {
+        if self.rules_version >= RulesVersion::V7 {
+            return false;
+        }
         let mut total = Amount::default();
         let mut changes = updates
             .iter()
@@ -276,7 +287,8 @@ impl ShardState {
             data_version: file.data_version + 1,
             is_exact: matches!(update.preconditions[..], [Precondition::RangesUnchanged(_)]),
         };
-        check_condition(!context.is_memory_exhausted, FileError::NoSpace)?;
+        let has_memory = !context.is_memory_exhausted || self.rules_version >= RulesVersion::V7;
+        check_condition(has_memory, FileError::NoSpace)?;
         let base_offset = if update.is_append { size_bytes } else { 0 };
         for extent in &update.extents {
             let start = get_range_end(base_offset, extent.file_offset)?;
@@ -287,8 +299,8 @@ impl ShardState {
         }
         let is_exceeded = self.may_exceed_quota(std::slice::from_ref(update));
         check_condition(!is_exceeded, FileError::QuotaExceeded)?;
-        if file.link_count == 0 && self.rules_version >= RulesVersion::V2 {
-            self.change_charged_fields(update.inode, |file| file.mode |= WRITTEN_UNLINKED_BIT);
+        if self.rules_version >= RulesVersion::V2 {
+            self.charge_unlinked_file(update.inode);
         }
         for mut extent in update.extents.iter().copied() {
             extent.file_offset += base_offset;

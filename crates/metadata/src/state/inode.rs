@@ -165,7 +165,10 @@ impl ShardState {
         if template.tree != TreeId::NONE {
             self.inode_trees.insert(inode, template.tree);
         }
-        let record = Inode::new(template);
+        let mut record = Inode::new(template);
+        if template.mode & ANONYMOUS_BIT != 0 && self.rules_version >= RulesVersion::V7 {
+            record.mode |= WRITTEN_UNLINKED_BIT;
+        }
         self.update_usage(inode, None, Some(&record));
         self.inodes.insert(inode, record);
         if template.mode & ANONYMOUS_BIT != 0 {
@@ -204,6 +207,7 @@ impl ShardState {
             symlink_target: self.symlinks.remove(&inode),
             xattrs: self.get_xattrs(inode).unwrap_or_default(),
         };
+        self.release_reservation(inode, 0..u64::MAX);
         self.unmap_range(inode, 0..u64::MAX);
         self.store_xattrs(inode, Vec::new());
         self.store_locks(inode, Vec::new());

@@ -7,7 +7,6 @@
 //! - An inode with no link is in `orphans` until the leader finds that no session has it open.
 
 mod command;
-mod discarded_ranges;
 mod drive_index;
 mod entries;
 mod exclusive_leases;
@@ -15,6 +14,7 @@ mod explicit_times;
 mod extents;
 mod files;
 mod inode;
+mod inode_ranges;
 mod intents;
 mod lifetime;
 mod link_changes;
@@ -29,6 +29,7 @@ mod quota_table;
 mod quotas;
 mod recent_changes;
 mod removed_ranges;
+mod reservations;
 mod restore;
 mod rules;
 mod segments;
@@ -56,13 +57,13 @@ use shinglefs_protocol::{
 use shinglefs_replication::StateMachine;
 
 pub use command::*;
-use discarded_ranges::DiscardedRanges;
 use drive_index::DriveIndex;
 pub(crate) use entries::is_directory;
 use entries::{Directory, Entry};
 pub use exclusive_leases::{AcquiredSegment, ReleaseSegment};
 use extents::ExtentLocation;
 use inode::Inode;
+use inode_ranges::InodeRanges;
 use intents::Intent;
 pub(crate) use intents::ReadScope;
 pub use locks::{HeldLock, is_conflicting};
@@ -72,6 +73,7 @@ use paged_map::PagedMap;
 pub use quota_table::QuotaTable;
 pub use quotas::QuotaAction;
 pub(crate) use recent_changes::{collect_checked_ranges, collect_ranges};
+pub use reservations::UnwrittenBytes;
 use rules::ProvisionalLog;
 pub use rules::RulesVersion;
 use sessions::Session;
@@ -140,7 +142,9 @@ pub struct ShardState {
     entries: PagedMap<(InodeId, u64), Entry>,
     /// By inode and file offset.
     extents: PagedMap<(InodeId, u64), ExtentLocation, PackedItems<9>>,
-    discarded_ranges: DiscardedRanges,
+    /// The ranges whose extents are dead, but too many for one command to remove.
+    discarded_ranges: InodeRanges,
+    reservations: reservations::Reservations,
     directories: OrdMap<InodeId, Arc<Directory>>,
     symlinks: OrdMap<InodeId, Bytes>,
     xattrs: OrdMap<InodeId, Arc<Vec<(Bytes, Bytes)>>>,
@@ -194,6 +198,8 @@ pub struct ShardState {
     /// Derived: the encoded length of the responses in `results`.
     response_bytes: u64,
     recent_changes: recent_changes::RecentChanges,
+    /// Counts the changes of quotas, trees and owners since this replica was loaded. No command depends on it.
+    account_change_count: u64,
     /// The segments to free, if they qualify, at the end of the current command.
     emptied_segments: Vec<SegmentId>,
     /// What remains of the current command's `max_removed_extent_count`.
@@ -217,7 +223,7 @@ impl ShardState {
         };
         self.inodes.len() as u64 * INODE_ROW_BYTES
             + self.entries.len() as u64 * ENTRY_ROW_BYTES
-            + self.extents.len() as u64 * EXTENT_ROW_BYTES
+            + (self.extents.len() + self.reservations.count_rows()) as u64 * EXTENT_ROW_BYTES
             + self.segment_index.len() as u64 * SEGMENT_INDEX_ROW_BYTES
             + self.inode_trees.len() as u64 * TREE_ROW_BYTES
             + row_count as u64 * TABLE_ROW_BYTES

@@ -472,7 +472,9 @@ impl ShardState {
             attributes,
             lifetime: self.infer_lifetime(parent, change.creation_time),
             parent_attributes: self.get_attributes(parent)?,
-            allowed_bytes: self.find_allowed_bytes(parent, attributes.uid),
+            allowed_bytes: (self.rules_version < RulesVersion::V7)
+                .then(|| self.find_allowed_bytes(parent, attributes.uid))
+                .flatten(),
         })
     }
 }

@@ -44,7 +44,7 @@ impl ShardState {
             extents: Vec::new(),
             layouts: Vec::new(),
             end_offset: u64::MAX,
-            allowed_bytes: self.find_allowed_bytes(inode, file.uid),
+            reserved_bytes: self.reservations.get_inode_bytes(inode),
         };
         let mut segments = BTreeSet::new();
         for extent in self.list_extents(inode, offset..u64::MAX) {
@@ -167,6 +167,7 @@ impl ShardState {
             segment_count: self.segments.len() as u64,
             open_segment_count: self.open_segments.len() as u64,
             live_bytes: self.live_bytes_by_width.iter().sum(),
+            fallocated_bytes: self.reservations.total_bytes(),
             lost_bytes: self.counters.lost_bytes,
             live_raw_bytes: live_raw_bytes.sum(),
             user_bytes_written: self.counters.user_bytes_written,

@@ -2,13 +2,16 @@
 
 use imbl::OrdMap;
 use shinglefs_protocol::TreeId;
-use shinglefs_protocol::quota::{Amount, Quota, QuotaKey, list_trees};
+use shinglefs_protocol::credit::Account;
+use shinglefs_protocol::quota::{Amount, QUOTA_EXEMPT_UID, Quota, QuotaKey, list_trees};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct QuotaTable {
     pub quotas: OrdMap<QuotaKey, Quota>,
     /// The usage on the other shards, as a leader last committed it.
     pub remote_usage: OrdMap<QuotaKey, Amount>,
+    /// What this shard's usage and the credit of its mounts may reach, unless it is zero.
+    pub allotments: OrdMap<QuotaKey, Amount>,
     /// Derived: the usage of this shard's inodes, unless it is zero.
     pub local_usage: OrdMap<QuotaKey, Amount>,
 }
@@ -37,6 +40,44 @@ impl QuotaTable {
         self.remote_usage.get(&key).copied().unwrap_or_default()
     }
 
+    pub fn get_allotment(&self, key: QuotaKey) -> Amount {
+        self.allotments.get(&key).copied().unwrap_or_default()
+    }
+
+    pub fn set_allotment(&mut self, key: QuotaKey, allotment: Amount) {
+        match allotment == Amount::default() {
+            true => self.allotments.remove(&key),
+            false => self.allotments.insert(key, allotment),
+        };
+    }
+
+    pub fn get_account(&self, uid: u32, tree: TreeId) -> Account {
+        match uid {
+            QUOTA_EXEMPT_UID => Account::default(),
+            _ => Account {
+                tree,
+                uid: self.find_limit(QuotaKey::User(uid)).map(|_| uid),
+            },
+        }
+    }
+
+    /// Lists the quotas in effect that limit `account`.
+    pub fn list_account_keys(&self, account: Account) -> impl Iterator<Item = QuotaKey> {
+        (self
+            .list_trees(account.tree)
+            .chain(account.uid.map(QuotaKey::User)))
+        .filter(|key| self.find_limit(*key).is_some())
+    }
+
+    /// Whether the allotments cover one more inode in `account`.
+    pub fn has_inode_allotment(&self, account: Account) -> bool {
+        self.list_account_keys(account).all(|key| {
+            self.find_limit(key)
+                .is_some_and(|limit| limit.inode_count == u64::MAX)
+                || self.get_local_usage(key).inode_count < self.get_allotment(key).inode_count
+        })
+    }
+
     pub fn find_limit(&self, key: QuotaKey) -> Option<Amount> {
         Some(
             self.quotas
@@ -54,7 +95,7 @@ impl QuotaTable {
     pub fn find_allowance(&self, uid: u32, tree: TreeId) -> Option<Amount> {
         (self.list_trees(tree).chain([QuotaKey::User(uid)]))
             .filter_map(|key| self.find_headroom(key))
-            .reduce(|first, second| first.combine_fields(second, u64::min))
+            .reduce(Amount::min_fields)
     }
 
     /// Replaces `old` by `new` in the usage of `uid`, and of `tree` and the trees that contain it.

@@ -8,6 +8,7 @@
 //!   restores this after a recovery or the removal of a tree.
 
 use serde::{Deserialize, Serialize};
+use shinglefs_protocol::credit::Account;
 use shinglefs_protocol::file::FileKind;
 use shinglefs_protocol::quota::{
     Amount, ChangeQuota, MAX_QUOTA_COUNT, QUOTA_EXEMPT_UID, Quota, QuotaChange, QuotaKey,
@@ -51,6 +52,7 @@ pub enum QuotaAction {
         started_scan_count: u64,
         searches: Vec<LinkSearch>,
     },
+    SetAllotments(Vec<(QuotaKey, Amount)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,6 +156,28 @@ impl ShardState {
         new
     }
 
+    /// Makes a validated file count toward its quotas again if it has no link.
+    pub(super) fn charge_unlinked_file(&mut self, inode: InodeId) {
+        if self.get_inode(inode).is_ok_and(|file| file.link_count == 0) {
+            self.change_charged_fields(inode, |file| file.mode |= WRITTEN_UNLINKED_BIT);
+        }
+    }
+
+    pub(super) fn change_owner(&mut self, inode: InodeId, uid: u32) {
+        let old_account = self.get_account(inode);
+        self.change_charged_fields(inode, |record| record.uid = uid);
+        self.account_change_count += u64::from(self.get_account(inode) != old_account);
+    }
+
+    pub fn get_account(&self, inode: InodeId) -> Result<Account, FileError> {
+        let uid = self.get_regular_file(inode)?.uid;
+        Ok(self.quota_table.get_account(uid, self.get_tree(inode)))
+    }
+
+    pub fn account_change_count(&self) -> u64 {
+        self.account_change_count
+    }
+
     /// Returns what the inodes of `uid` in `tree` may grow by, or `None` if no quota applies.
     pub(super) fn find_allowance(&self, uid: u32, tree: TreeId) -> Option<Amount> {
         if uid == QUOTA_EXEMPT_UID && self.rules_version >= RulesVersion::V5 {
@@ -199,6 +223,16 @@ impl ShardState {
                 _ => continue,
             };
             context.check_allowance(usage, self.find_allowance(uid, tree))?;
+            let account = self.quota_table.get_account(uid, tree);
+            if usage.inode_count > 0
+                && self.rules_version >= RulesVersion::V7
+                && !self.quota_table.has_inode_allotment(account)
+            {
+                return Err(match context.is_usage_unconfirmed {
+                    true => Refusal::NoAllotment(account),
+                    false => Error::QuotaUnconfirmed.into(),
+                });
+            }
         }
         Ok(())
     }
@@ -358,6 +392,7 @@ impl ShardState {
             }
         }
         self.quota_table.merge_quota(key, copy);
+        self.account_change_count += 1;
     }
 
     fn start_rescan(&mut self) {
@@ -504,6 +539,11 @@ impl ShardState {
                 .into_iter()
                 .for_each(|(key, copy)| self.merge_quota(key, copy)),
             QuotaAction::SetRemoteUsage(rows) => self.quota_table.remote_usage.extend(rows),
+            QuotaAction::SetAllotments(rows) => {
+                for (key, allotment) in rows {
+                    self.quota_table.set_allotment(key, allotment);
+                }
+            }
             QuotaAction::AssignTree(tree, inodes) => {
                 // Otherwise this could overtake the start of an earlier tree inside `tree`.
                 if !self.quota_table.quotas.contains_key(&QuotaKey::Tree(tree)) {

@@ -75,6 +75,8 @@ enum Record {
     ExplicitTime((InodeId, TermTime)),
     RecentChange((ChangeKey, Arc<RecentChange>)),
     PeakMemory(u64),
+    Reservation((InodeId, Range<u64>)),
+    Allotment((QuotaKey, Amount)),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -110,6 +112,7 @@ impl ShardState {
         let ranges = self.discarded_ranges.into_ranges();
         let quotas = self.quota_table.quotas.into_iter();
         let remote_usage = self.quota_table.remote_usage.into_iter();
+        let allotments = self.quota_table.allotments.into_iter();
         let scans = self.tree_scans.into_iter();
         std::iter::once(Record::Counters(self.counters))
             .chain(self.extents.into_pages().map(Record::Extents))
@@ -173,6 +176,8 @@ impl ShardState {
             .chain(self.removed_ranges.into_rows().map(Record::RemovedRange))
             .chain(self.explicit_times.into_rows().map(Record::ExplicitTime))
             .chain(changes.map(Record::RecentChange))
+            .chain(self.reservations.into_rows().map(Record::Reservation))
+            .chain(allotments.map(Record::Allotment))
             .chain(self.peak_memory_bytes.map(Record::PeakMemory))
             .chain(self.loss_time_ns.map(Record::LossTime))
     }
@@ -267,6 +272,8 @@ impl ShardState {
             Record::RemovedRange((key, row)) => self.removed_ranges.insert_row(key, row),
             Record::ExplicitTime((id, time)) => self.explicit_times.insert_row(id, time),
             Record::RecentChange((key, change)) => self.recent_changes.insert_row(key, change),
+            Record::Reservation((id, range)) => self.reservations.restore_row(id, range),
+            Record::Allotment((key, amount)) => _ = self.quota_table.allotments.insert(key, amount),
             Record::PeakMemory(bytes) => self.peak_memory_bytes = Some(bytes),
             Record::LossTime(time_ns) => _ = self.loss_time_ns.get_or_insert(time_ns),
             Record::Trash(record) => return self.trash.restore_record(record),

@@ -103,6 +103,7 @@ impl ShardState {
             TreeId::NONE => self.inode_trees.remove(&inode),
             _ => self.inode_trees.insert(inode, tree),
         };
+        self.account_change_count += 1;
         self.set_single_tree(inode, false);
         self.invalidate_link_search(inode);
     }

@@ -40,7 +40,7 @@ async fn unlinked_files_live_across_a_failover_until_their_handles_close() {
     cluster.network.heal_host("holder");
     sleep(Duration::from_secs(10)).await;
     for (handle, inode) in [
-        (created_handle, created.attributes.inode),
+        (created_handle, created.entry.attributes.inode),
         (opened_handle, opened),
     ] {
         assert_eq!(mount.get_attributes(inode).await.unwrap().link_count, 0);
@@ -77,7 +77,7 @@ async fn file_that_is_opened_between_a_late_link_and_an_unlink_survives() {
     let mount = cluster.create_mount("mount").await;
     let creation = mount.sessions.create_file(build_create(ROOT, "", None));
     let (handle, created) = creation.await.unwrap();
-    let (inode, parent) = (created.attributes.inode, ROOT);
+    let (inode, parent) = (created.entry.attributes.inode, ROOT);
     let link = prepare_step(&mount, Step::AddLink(inode)).await;
     drop(handle);
     sleep(Duration::from_secs(10)).await;
@@ -107,7 +107,7 @@ async fn unnamed_file_on_another_shard_is_created_by_a_delayed_mount() {
         let (_handle, created) = creation.await.unwrap();
         sleep(SESSION_TIMEOUT * 2).await;
         mount
-            .get_attributes(created.attributes.inode)
+            .get_attributes(created.entry.attributes.inode)
             .await
             .unwrap();
     }

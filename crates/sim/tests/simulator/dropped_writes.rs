@@ -1,49 +1,31 @@
-//! What a mount does with accepted writes that a shard refuses.
+//! What a mount does after it has dropped accepted bytes.
 
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use shinglefs_client::{Access, Client, File, WritePosition};
-use shinglefs_protocol::file::{
-    CreateLink, FileLock, LockMode, RenameEntry, RenameMode, SetAttributes,
-};
+use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
-use shinglefs_sim::files::{create_path, describe_inode, read_file, remove_path};
+use shinglefs_sim::files::{create_path, describe_inode, remove_path};
 use shinglefs_sim::{Cluster, ClusterOptions};
 
-use crate::quotas::{limit_bytes, start_cluster};
+use crate::quotas::start_cluster;
 
 const EXCEEDED: Result<()> = Err(Error::File(FileError::QuotaExceeded));
 
-/// Returns a handle of client 0 whose write of the bytes 100 to 200 will be refused, and the nested
+/// Returns a handle of client 0 whose stores to the bytes 100 to 200 are dropped, and the nested
 /// directories above its file.
-fn start_refused_write() -> (Cluster, File, [InodeId; 3]) {
-    let (mut cluster, directories @ [outer, _, inner]) = start_cluster(1);
+fn start_dropped_write() -> (Cluster, File, [InodeId; 3]) {
+    let (mut cluster, directories @ [.., inner]) = start_cluster(1);
     let file = cluster.run_on_client(0, async move |client| {
         let new_inode = describe_inode(&create_path(inner, "file"));
         let file = client.create_file(new_inode, Access::ReadWrite).await?;
         file.write(WritePosition::At(0), &[1; 100]).await?;
-        file.flush().await.map(|()| file)
-    });
-    limit_bytes(&mut cluster, outer, 100);
-    let file = cluster.run_on_client(0, async move |_| {
-        let file = file?;
-        let result = file.write(WritePosition::At(100), &[2; 100]).await;
-        result.map(|()| file)
+        file.flush().await?;
+        file.record_dropped_range(100..200, FileError::QuotaExceeded.into());
+        Result::<_>::Ok(file)
     });
     (cluster, file.unwrap(), directories)
-}
-
-/// Does the same, and drops that write by ending the file's last lock.
-fn start_dropped_write() -> (Cluster, File, [InodeId; 3]) {
-    let (mut cluster, file, directories) = start_refused_write();
-    let file = cluster.run_on_client(0, async move |_| {
-        let lock = FileLock::for_whole_file(false, 1, LockMode::Exclusive);
-        file.set_lock(lock, std::future::pending()).await.unwrap();
-        assert_eq!(file.release_owner_locks(1).await, EXCEEDED);
-        file
-    });
-    (cluster, file, directories)
 }
 
 /// Renames an entry onto itself, which has the same conditions as any other rename.
@@ -56,39 +38,6 @@ pub async fn publish_entry(client: &Client, parent: InodeId, name: &'static str)
         mode: RenameMode::Replace,
     };
     client.rename_entry(request).await
-}
-
-#[test]
-fn refused_write_stays_visible_and_commits_once_it_fits() {
-    let (mut cluster, file, [outer, _, inner]) = start_refused_write();
-    let inode = file.get_cached_attributes().inode;
-    let file = cluster.run_on_client(0, async move |client| {
-        assert_eq!(file.sync_data().await, EXCEEDED);
-        let other = client.open_file(inode, Access::ReadWrite).await.unwrap();
-        assert_eq!(other.read(100, 200).await.unwrap().concat(), [2; 100]);
-        assert_eq!(client.get_attributes(inode).await.unwrap().size_bytes, 200);
-        assert_eq!(other.write(WritePosition::At(0), &[3]).await, EXCEEDED);
-        assert_eq!(other.close().await, EXCEEDED);
-        assert_eq!(publish_entry(&client, outer, "directory").await, EXCEEDED);
-        file.change_range(110, 10, true, false).await.unwrap();
-        let truncation = client.set_attributes(SetAttributes {
-            inode,
-            size_bytes: Some(130),
-            ..SetAttributes::default()
-        });
-        assert_eq!(truncation.await.unwrap().size_bytes, 130);
-        file
-    });
-    limit_bytes(&mut cluster, outer, 1000);
-    cluster.run_on_client(0, async move |_| {
-        assert_eq!(file.write(WritePosition::At(129), &[3]).await, Ok(()));
-        assert_eq!(file.close().await, Ok(()));
-    });
-    cluster.run_on_client(1, async move |client| {
-        let actual = read_file(&client, &create_path(inner, "file")).await;
-        let expected = [&[1; 100][..], &[2; 10], &[0; 10], &[2; 9], &[3]].concat();
-        assert_eq!(actual.unwrap(), expected);
-    });
 }
 
 #[test]
@@ -127,7 +76,6 @@ fn incomplete_file_is_not_published_until_it_is_rewritten() {
         assert_eq!(reader.read(0, 200).await.unwrap().concat(), [1; 100]);
         assert_eq!(reader.sync_data().await, EXCEEDED);
     });
-    limit_bytes(&mut cluster, outer, 1000);
     cluster.run_on_client(0, async move |client| {
         let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
         for (offset, expected) in [(100, EXCEEDED), (150, Ok(()))] {
@@ -199,7 +147,7 @@ fn incomplete_files_have_no_limit() {
 
 #[test]
 fn record_of_deleted_file_ends() {
-    let (mut cluster, file, [.., inner]) = start_refused_write();
+    let (mut cluster, file, [.., inner]) = start_dropped_write();
     cluster.run_on_client(0, async move |client| {
         assert_eq!(
             (file.close().await, client.count_incomplete_files()),

@@ -159,7 +159,7 @@ fn links_and_renames_cross_shards_but_not_quota_trees() {
 }
 
 #[test]
-fn shard_refuses_the_buffered_excess_of_concurrent_unlinked_files() {
+fn buffered_write_of_an_unlinked_file_counts() {
     let (mut cluster, [directory, ..]) = start_cluster(3);
     limit_bytes(&mut cluster, directory, 1000);
     cluster.run_on_client(0, async move |client| {
@@ -174,8 +174,7 @@ fn shard_refuses_the_buffered_excess_of_concurrent_unlinked_files() {
             );
         }
         for (file, expected) in files.iter().zip([Ok(()), EXCEEDED]) {
-            file.write(WritePosition::At(0), &[1; 600]).await.unwrap();
-            assert_eq!(file.flush().await, expected);
+            assert_eq!(file.write(WritePosition::At(0), &[1; 600]).await, expected);
         }
         for file in files {
             let truncation = SetAttributes {
@@ -232,7 +231,7 @@ fn quota_that_another_shard_has_just_freed_is_available() {
             })
             .unwrap();
     }
-    // This file's credit is from before the other one, so only its commit is checked.
+    // This file's credit is from before the other one, which recalls it.
     limit_bytes(&mut cluster, outer, 1000);
     let file = cluster.run_on_client(0, async move |client| {
         create_file(&client, inner, "file").await
@@ -302,14 +301,18 @@ fn unnamed_files_join_a_later_tree_and_keep_its_inode_limit() {
     set_limit(&mut cluster, outer, u64::MAX, 4);
     cluster.run_on_client(0, async move |client| {
         let file = create_file(&client, inner, "").await;
-        link_file(&client, &early_file, middle, "early")
-            .await
-            .unwrap();
-        for parent in [middle, inner] {
-            assert_eq!(link_file(&client, &file, parent, "file").await, EXCEEDED);
-        }
-        file.write(WritePosition::At(0), &[1]).await.unwrap();
-        assert_eq!(file.flush().await, EXCEEDED);
+        let new_inode = describe_inode(&create_path(middle, ""));
+        let creation = client.create_file(new_inode, Access::ReadWrite).await;
+        assert_eq!(creation.map(drop), EXCEEDED);
+        assert_eq!(
+            link_file(&client, &early_file, middle, "early").await,
+            EXCEEDED
+        );
+        drop(file);
+        assert_eq!(
+            link_file(&client, &early_file, middle, "early").await,
+            Ok(())
+        );
     });
 }
 
@@ -505,11 +508,8 @@ fn write_above_a_quota_does_not_delay_other_files_while_a_shard_has_no_leader() 
     nodes.truncate(3);
     nodes.iter().for_each(|&node| cluster.cut_power(node));
     let task = cluster.spawn_on_client(0, async move |_| {
-        let flushes = files.iter().map(|file| async move {
-            file.write(WritePosition::At(0), &[1; 600]).await.unwrap();
-            file.flush().await
-        });
-        assert_eq!(futures::future::join_all(flushes).await, [EXCEEDED; 8]);
+        let writes = (files.iter()).map(|file| file.write(WritePosition::At(0), &[1; 600]));
+        assert_eq!(futures::future::join_all(writes).await, [EXCEEDED; 8]);
     });
     cluster.run_for(Duration::from_secs(30));
     write_bytes(&mut cluster, InodeId::ROOT, 5000).unwrap();

@@ -50,8 +50,6 @@ pub(crate) struct WriteOrder {
     replaced_ranges: RangeSet<u64>,
     /// Those of them that a truncation has removed. Unlike a hole, it also undoes their effect on the size.
     truncated_ranges: RangeSet<u64>,
-    /// A refused write can outlast the locks under which it was made.
-    pub(super) is_refused_under_lock: bool,
 }
 
 impl WriteOrder {
@@ -65,7 +63,6 @@ impl WriteOrder {
             earlier_writes: Vec::new(),
             replaced_ranges: RangeSet::new(),
             truncated_ranges: RangeSet::new(),
-            is_refused_under_lock: false,
         }
     }
 
@@ -83,16 +80,6 @@ impl WriteOrder {
     ) -> impl DoubleEndedIterator<Item = (usize, Instant, Timestamp)> {
         let last_write = (length_bytes, self.last_write_time, self.last_wall_time);
         self.earlier_writes.iter().copied().chain([last_write])
-    }
-
-    /// Returns the order of the chunk without its first `skipped_bytes`.
-    pub(super) fn skip_bytes(&self, skipped_bytes: usize) -> Self {
-        let mut order = self.clone();
-        order.earlier_writes.retain_mut(|(length_bytes, ..)| {
-            *length_bytes = length_bytes.saturating_sub(skipped_bytes);
-            *length_bytes > 0
-        });
-        order
     }
 
     /// Omits `range`, which a partial commit has mapped, from reads and later commits.
@@ -199,21 +186,6 @@ impl ChangeReport {
             }
             max_delay *= 2;
         }
-    }
-
-    /// Whether a listed change may have set the size.
-    pub(super) fn has_size_change(&self) -> bool {
-        use DataChangeKind::{Extension, Truncation, Unknown};
-        (self.reply.changes.iter()).any(|change| {
-            matches!(
-                change.kind,
-                Truncation
-                    | Extension
-                    | Unknown {
-                        may_be_removal: true
-                    }
-            )
-        })
     }
 
     pub fn date_changes(&self, sessions: &Sessions) -> Vec<DatedChange<'_>> {
@@ -337,20 +309,6 @@ impl Chunk {
         }
     }
 
-    /// Returns the end of the bytes that no later truncation has removed, or 0.
-    pub(super) fn get_untruncated_end(&self) -> u64 {
-        let range = self.get_range();
-        let last_gap = self.order.truncated_ranges.gaps(&range).last();
-        last_gap.map_or(0, |gap| gap.end)
-    }
-
-    /// Leaves only the chunk's effect on the size.
-    pub(super) fn convert_to_hole(mut self) -> Self {
-        self.order.replaced_ranges.insert(self.get_range());
-        self.data = vec![0; self.data.len()].into();
-        self
-    }
-
     fn is_late(&self, environment: &Environment) -> bool {
         !environment.is_lease_valid(self.order.first_write_time, MAX_COMMIT_DELAY)
     }
@@ -428,19 +386,6 @@ impl FileState {
             })
     }
 
-    /// Returns the oldest version after which a refused write is unordered, if one in `range` is
-    /// unordered with respect to another mount's change up to `data_version`.
-    pub(crate) fn find_refusal_base(&self, range: &Range<u64>, data_version: u64) -> Option<u64> {
-        self.check_refused_writes().err()?;
-        let get_version =
-            |chunk: &Chunk| (self.local_versions).advance_version(chunk.order.data_version);
-        let is_unordered = self.chunks.iter().any(|chunk| {
-            let other = chunk.get_range();
-            other.start < range.end && range.start < other.end && get_version(chunk) < data_version
-        });
-        (self.chunks.iter().map(get_version).min()).filter(|_| is_unordered)
-    }
-
     /// Whether the oldest chunk is older than [`MAX_COMMIT_DELAY`].
     pub(crate) fn is_late(&self, environment: &Environment) -> bool {
         (self.chunks.front()).is_some_and(|chunk| chunk.is_late(environment))
@@ -506,11 +451,8 @@ impl FileState {
             }
             let is_late = chunk.is_late(sessions.cluster().environment());
             // Such a mount has only waited for drives or space, so its writer has not been replaced.
-            let is_stalled = !chunk.order.is_refused_under_lock
-                && sessions.is_connected_since(
-                    reply.attributes.inode.shard(),
-                    chunk.order.first_write_time,
-                );
+            let is_stalled = sessions
+                .is_connected_since(reply.attributes.inode.shard(), chunk.order.first_write_time);
             is_conflicting |= !changes.iter().all(|dated| {
                 let is_write = matches!(dated.change.kind, DataChangeKind::Write(_));
                 chunk.order_with_change(dated, is_late && !(is_stalled && is_write))

@@ -1,8 +1,8 @@
 //! One file's uncommitted writes, as a queue of chunks in issue order. It does no I/O.
 
 mod append_groups;
+pub(super) mod charges;
 pub(super) mod late_writes;
-mod refused_writes;
 pub(super) mod stores;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,7 +24,6 @@ use super::local_versions::LocalVersions;
 use super::refused_stores::RefusedStores;
 use super::{LockRequirement, PendingWrites, WritePosition};
 use late_writes::WriteOrder;
-use refused_writes::RefusedWrites;
 use stores::{MergeState, Stores};
 
 /// A chunk that other mounts' changes have cut into more extents takes several commits.
@@ -65,7 +64,7 @@ pub(super) struct FileState {
     pub(super) removal_version: u64,
     pub(super) dropped_writes: DroppedWrites,
     pub(super) refused_stores: RefusedStores,
-    pub(super) refused_writes: RefusedWrites,
+    charges: charges::Charges,
     /// The sequence number of the first chunk after the latest drop.
     rewrite_sequence: u64,
     /// Notified after each commit or failure.
@@ -93,8 +92,6 @@ pub(super) struct FileState {
     partial_end_offset: Option<u64>,
     /// It stays set if those chunks are dropped, so that no later commit overtakes theirs.
     pub(super) is_commit_in_flight: bool,
-    /// The chunks below this sequence number precede a `RefreshUsage`, so their `QuotaExceeded` is final.
-    usage_refresh_sequence: u64,
     /// The chunks below this sequence number have had a conflict, so the shard has reserved their ranges.
     reservation_sequence: u64,
     end_offset: u64,
@@ -409,10 +406,8 @@ impl FileState {
         }
         let (mut chunk_count, mut partial_end_offset) = (0, None);
         let mut max_count = self.count_compatible_chunks();
-        for end_sequence in [self.usage_refresh_sequence, self.reservation_sequence] {
-            if end_sequence > self.first_sequence {
-                max_count = max_count.min((end_sequence - self.first_sequence) as usize);
-            }
+        if self.reservation_sequence > self.first_sequence {
+            max_count = max_count.min((self.reservation_sequence - self.first_sequence) as usize);
         }
         let max_count = self.count_whole_chunks(max_count);
         for (chunk, written) in self.list_durable_chunks().take(max_count) {
@@ -506,15 +501,6 @@ impl FileState {
         }
         self.is_commit_in_flight = chunk_count > 0;
         self.is_commit_in_flight
-    }
-
-    /// Call it after `QuotaExceeded`. Returns whether the commit must be repeated after a `RefreshUsage`.
-    pub(super) fn begin_usage_refresh(&mut self) -> bool {
-        let is_unconfirmed = self.usage_refresh_sequence <= self.first_sequence;
-        if is_unconfirmed {
-            self.usage_refresh_sequence = self.first_sequence + self.committing_count as u64;
-        }
-        is_unconfirmed
     }
 
     fn list_durable_chunks(&self) -> impl Iterator<Item = (&Chunk, &WrittenPiece)> {

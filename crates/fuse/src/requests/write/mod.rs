@@ -452,15 +452,17 @@ impl FileWriter {
         self.prepare_change(open, &change, filter_caller(open, caller))
             .await?;
         let guard = open.cache.begin_change(changed_range.clone());
-        let result = open
-            .file
-            .change_range(
-                range.start,
-                range.end - range.start,
-                is_hole_punched,
-                is_size_extended,
-            )
-            .await;
+        let (file, length_bytes) = (&open.file, range.end - range.start);
+        let result = match flags.contains(FallocateFlags::FALLOC_FL_ZERO_RANGE) {
+            true => {
+                file.zero_range(range.start, length_bytes, is_size_extended)
+                    .await
+            }
+            false => {
+                (file.change_range(range.start, length_bytes, is_hole_punched, is_size_extended))
+                    .await
+            }
+        };
         guard.finish_change(&result);
         result?;
         change.mark_visible();

@@ -81,6 +81,7 @@ fn writes_holes_and_stale_relocations_match_byte_model() {
                 }
                 1..4 => {
                     let request = ChangeRange {
+                        is_reserved: false,
                         inode,
                         offset,
                         length_bytes: length.into(),

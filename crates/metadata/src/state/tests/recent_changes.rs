@@ -64,6 +64,7 @@ fn forgotten_removal_conflicts_only_with_its_own_range() {
     let [inode, other] = ["file", "other"].map(|name| shard.create_file(name));
     let punch_hole = |shard: &mut TestShard, inode, offset| {
         let change = Change::ChangeRange(ChangeRange {
+            is_reserved: false,
             inode,
             offset,
             length_bytes: 1,
@@ -226,6 +227,7 @@ async fn snapshot_keeps_only_the_changes_of_files_with_a_write_back() {
     tokio::time::advance(Duration::from_secs(6)).await;
     while matches!(list_changes(&shard, mapped)[..], [.., (Write(_), ..)]) {
         let change = Change::ChangeRange(ChangeRange {
+            is_reserved: false,
             inode: filler,
             offset: 0,
             length_bytes: 1,

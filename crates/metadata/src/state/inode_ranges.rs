@@ -1,4 +1,4 @@
-//! The file ranges whose extents are dead, but too many for one command to remove.
+//! A set of byte ranges for each inode.
 
 use std::ops::Range;
 
@@ -7,9 +7,13 @@ use shinglefs_protocol::InodeId;
 
 /// The end of each range, by its inode and start. Ranges do not overlap, and can outlive their inode.
 #[derive(Clone, Default)]
-pub struct DiscardedRanges(OrdMap<(InodeId, u64), u64>);
+pub struct InodeRanges(OrdMap<(InodeId, u64), u64>);
 
-impl DiscardedRanges {
+impl InodeRanges {
+    pub fn count_ranges(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn find_first_range(&self) -> Option<(InodeId, Range<u64>)> {
         let ((inode, start), end) = *self.0.get_min()?;
         Some((inode, start..end))
@@ -25,7 +29,7 @@ impl DiscardedRanges {
         (owner == inode && end > range.start).then_some(start..end)
     }
 
-    /// Returns the parts of `range` that are not discarded.
+    /// Returns the parts of `range` that are not in the set.
     pub fn list_gaps(&self, inode: InodeId, mut range: Range<u64>) -> Vec<Range<u64>> {
         let mut gaps = Vec::new();
         while let Some(overlap) = self.find_last_overlap(inode, &range) {

@@ -1,0 +1,119 @@
+//! Takes credit for each write before it is buffered, so that no commit is refused for space or quota.
+
+use std::time::Duration;
+
+use shinglefs_protocol::activity::WaitCause;
+use shinglefs_protocol::credit::{AcquireCredit, Admission};
+use shinglefs_protocol::quota::RefreshUsage;
+use shinglefs_protocol::{Error, FileError, Result};
+use shinglefs_session::Charge;
+use tokio::time::{Instant, sleep};
+
+use crate::WritePosition;
+use crate::open_inodes::OpenInode;
+use crate::write::WriteCharge;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+/// A shard forgets a waiting write that has not asked again within 2 s.
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+/// A shorter wait is usually for the root's shard, so this mount's own credit is no obstacle.
+const RETURN_DELAY: Duration = Duration::from_millis(20);
+
+impl OpenInode {
+    /// Returns `None` if [`Self::take_credit`] would ask the shard.
+    pub(crate) fn try_take_credit(&self, length_bytes: u64) -> Option<WriteCharge<'_>> {
+        let charge = self.credit.try_charge(length_bytes)?;
+        Some(self.buffer.hold_charge(charge))
+    }
+
+    /// Fails if the bytes exceed a quota or the free space. Keep the result until they are buffered.
+    pub(crate) async fn take_credit(
+        &self,
+        position: WritePosition,
+        length_bytes: u64,
+    ) -> Result<WriteCharge<'_>> {
+        let charge = match self.credit.try_charge(length_bytes) {
+            Some(charge) => charge,
+            None => Box::pin(self.acquire_credit(position, length_bytes, false)).await?,
+        };
+        Ok(self.buffer.hold_charge(charge))
+    }
+
+    /// Does the same for `fallocate`. Keep the result until the reservation is committed.
+    pub(crate) async fn take_reservation_credit(
+        &self,
+        offset: u64,
+        length_bytes: u64,
+    ) -> Result<Charge> {
+        match self.credit.try_charge(length_bytes) {
+            Some(charge) => Ok(charge),
+            None => (self.acquire_credit(WritePosition::At(offset), length_bytes, true)).await,
+        }
+    }
+
+    async fn acquire_credit(
+        &self,
+        position: WritePosition,
+        length_bytes: u64,
+        is_reservation: bool,
+    ) -> Result<Charge> {
+        let (state, shard) = (&self.client.state, self.id.shard());
+        let (sessions, cluster) = (&state.sessions, self.client.cluster());
+        let wait = state
+            .pipeline
+            .waits()
+            .begin_wait(shard, WaitCause::Shard(shard));
+        let (start_time, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
+        let mut is_usage_refreshed = false;
+        loop {
+            let request = AcquireCredit {
+                session: sessions.wait_for_session(shard).await,
+                inode: self.id,
+                offset: position.get_offset(),
+                length_bytes,
+                is_reservation,
+                balances: sessions.list_balances(shard),
+                wait_duration: start_time.elapsed(),
+            };
+            match cluster.call_shard(&request).await {
+                Ok(Admission::Granted {
+                    credit,
+                    charged_bytes,
+                }) => {
+                    if let Some(charge) = self.credit.add_credit(credit, charged_bytes) {
+                        return Ok(charge);
+                    }
+                }
+                Ok(Admission::Pending) => {
+                    wait.set_cause(WaitCause::Space);
+                    if request.wait_duration >= RETURN_DELAY {
+                        sessions.return_unspent_credit();
+                        self.commit_charged_writes().await;
+                    }
+                }
+                Err(Error::File(FileError::QuotaExceeded)) if !is_usage_refreshed => {
+                    self.commit_charged_writes().await;
+                    sessions.report_closed_files().await;
+                    cluster.call_shard(&RefreshUsage { inode: self.id }).await?;
+                    is_usage_refreshed = true;
+                    continue;
+                }
+                Err(Error::SessionExpired { session }) => sessions.discard_session(shard, session),
+                Err(error) => return Err(error),
+            }
+            sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+            if let Some(charge) = self.credit.try_charge(length_bytes) {
+                return Ok(charge);
+            }
+        }
+    }
+
+    /// Commits the buffered writes, which were charged in full although they may replace other bytes, or
+    /// be replaced by the waiting write. An open group of appends would wait for this write.
+    async fn commit_charged_writes(&self) {
+        if !self.buffer.has_open_append_group() {
+            self.buffer.wait_for_commits().await;
+        }
+    }
+}

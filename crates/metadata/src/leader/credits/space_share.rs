@@ -1,0 +1,108 @@
+//! Derives a shard's share of the free space from the map leader's summary, so that it takes no request.
+
+use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, ShardReport};
+use shinglefs_protocol::{MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT, ShardId};
+
+/// Within this fraction of the capacity, the cleaner is not trusted to turn garbage into zones. Credit is
+/// then granted only against segments that are writable.
+const MARGIN_DIVISOR: u64 = 20;
+
+/// The free space as one shard sees it, without its own credit. The default has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct SpaceShare {
+    /// A write that exceeds this cannot be stored, whatever credit returns. `None` before the drives have reported.
+    pub available_bytes: Option<u64>,
+    /// The part of that which does not depend on the cleaner's yield.
+    pub deliverable_bytes: u64,
+    /// The part of that which the other shards have not granted.
+    pub unclaimed_bytes: u64,
+    /// The part of that which they do not grant unless they first publish a waiting write.
+    pub exclusive_bytes: u64,
+    /// The bytes of the writes that wait on the other shards.
+    pub remote_waiting_bytes: u64,
+    /// Those on this shard, as far as the others know of them.
+    pub published_waiting_bytes: u64,
+    /// The file bytes of one segment.
+    pub segment_bytes: u64,
+}
+
+impl SpaceShare {
+    /// `current` is the shard's report now, which may be ahead of that in `usage`.
+    pub fn from_usage(usage: &ClusterUsage, map: &ClusterMap, current: &ShardReport) -> Self {
+        let published = usage.shards.get(usize::from(current.shard.0));
+        let get_used_bytes = |report: &ShardReport| report.live_bytes + report.fallocated_bytes;
+        let growth_bytes =
+            get_used_bytes(current).saturating_sub(published.map_or(0, get_used_bytes));
+        let sum_others = |get_bytes: fn(&ShardReport) -> u64| {
+            let reports = (0..).map(ShardId).zip(&usage.shards);
+            (reports.filter(|(shard, _)| *shard != current.shard))
+                .map(|(_, report)| get_bytes(report))
+                .sum::<u64>()
+        };
+        let data_column_count =
+            (usage.nodes.len().saturating_sub(PARITY_COLUMN_COUNT)).clamp(1, MAX_DATA_COLUMN_COUNT);
+        let segment_bytes = data_column_count as u64 * map.parameters.column_payload_bytes();
+        // Writers also take borrowed zones and those of slow drives, which do not count as writable.
+        let has_last_resort = usage.can_borrow_reserve || !usage.slow_drives.is_empty();
+        let writable_bytes =
+            usage.writable_segment_count.max(has_last_resort.into()) * segment_bytes;
+        let available_bytes = usage.get_reported_available_bytes();
+        let deliverable_bytes = available_bytes.min(
+            available_bytes.saturating_sub(usage.capacity_bytes / MARGIN_DIVISOR) + writable_bytes,
+        );
+        let unclaimed_bytes =
+            deliverable_bytes.saturating_sub(sum_others(|report| report.outstanding_credit_bytes));
+        let exclusive_bytes =
+            unclaimed_bytes.min(deliverable_bytes / map.shards.len().max(1) as u64);
+        Self {
+            available_bytes: (usage.capacity_bytes > 0)
+                .then(|| available_bytes.saturating_sub(growth_bytes)),
+            deliverable_bytes: deliverable_bytes.saturating_sub(growth_bytes),
+            unclaimed_bytes: unclaimed_bytes.saturating_sub(growth_bytes),
+            exclusive_bytes: exclusive_bytes.saturating_sub(growth_bytes),
+            remote_waiting_bytes: sum_others(|report| report.awaited_credit_bytes),
+            published_waiting_bytes: published.map_or(0, |report| report.awaited_credit_bytes),
+            segment_bytes,
+        }
+    }
+
+    /// Whether `required_bytes` exceed what a wait can yield. Only a reservation can be too large to wait for
+    /// the cleaner. Concurrent ones on several shards count each other.
+    pub fn is_exceeded(&self, required_bytes: u64, is_reservation: bool) -> bool {
+        self.available_bytes.is_some_and(|available_bytes| {
+            required_bytes > available_bytes
+                || is_reservation
+                    && required_bytes > self.segment_bytes
+                    && required_bytes + self.remote_waiting_bytes > self.deliverable_bytes
+        })
+    }
+
+    /// Whether `required_bytes` may be granted beside this shard's `outstanding_bytes`.
+    pub fn can_grant(
+        &self,
+        required_bytes: u64,
+        is_reservation: bool,
+        outstanding_bytes: u64,
+    ) -> bool {
+        let is_large_reservation = is_reservation && required_bytes > self.segment_bytes;
+        let (backed_bytes, rival_bytes) = match is_large_reservation {
+            true => (required_bytes, self.remote_waiting_bytes),
+            false => (required_bytes.min(self.segment_bytes), 0),
+        };
+        let limit_bytes = match required_bytes <= self.published_waiting_bytes {
+            true => (self.unclaimed_bytes.saturating_sub(rival_bytes)).max(self.exclusive_bytes),
+            false => self.exclusive_bytes,
+        };
+        required_bytes == 0
+            || !self.is_exceeded(required_bytes, is_reservation)
+                && outstanding_bytes + backed_bytes <= limit_bytes
+    }
+
+    /// Returns what no write on any shard has or waits for, given the `claimed_bytes` of this one. Returns
+    /// `None` if the claims exceed the space.
+    pub fn find_spare_bytes(&self, claimed_bytes: u64) -> Option<u64> {
+        let spare_bytes =
+            (self.unclaimed_bytes).checked_sub(self.remote_waiting_bytes + claimed_bytes)?;
+        Some(spare_bytes.min(self.exclusive_bytes.saturating_sub(claimed_bytes)))
+    }
+}

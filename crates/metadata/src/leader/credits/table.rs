@@ -1,0 +1,381 @@
+//! The credit that a shard's leader has granted, and the requests that wait for some. It does no I/O.
+//!
+//! Invariant: a grant keeps the usage plus the outstanding credit within each allotment, and the outstanding
+//! credit within the shard's share of the free space.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use shinglefs_protocol::cluster::ShardReport;
+use shinglefs_protocol::credit::{Account, AccountVersion, Balance, CreditReport};
+use shinglefs_protocol::quota::{Amount, QuotaKey};
+use shinglefs_protocol::{FileError, InodeId, SessionId};
+use tokio::time::Instant;
+
+use super::allotment::{Claim, Demand, QuotaShare};
+use super::space_share::SpaceShare;
+use crate::state::QuotaTable;
+
+/// The most unspent credit of one mount in one account. It covers the checkpoint of eight ranks.
+const MAX_CREDIT_BYTES: u64 = 2 << 30;
+/// Exceeds the interval at which a waiting write asks again.
+const WAITER_TIMEOUT: Duration = Duration::from_secs(2);
+/// See `AllocationReport::has_refused_writes`.
+const REFUSAL_REPORT_DURATION: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WaiterId {
+    /// By session, file and offset.
+    Write(SessionId, InodeId, Option<u64>),
+    Creation(u64),
+}
+
+/// What one write, reservation or creation adds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Requirement {
+    pub account: Account,
+    pub quota: Amount,
+    pub space_bytes: u64,
+    pub is_reservation: bool,
+    pub wait_duration: Duration,
+}
+
+/// Sums of amounts by account, and by each quota of those accounts.
+#[derive(Default)]
+struct Totals {
+    by_account: BTreeMap<Account, Amount>,
+    by_key: BTreeMap<QuotaKey, Amount>,
+}
+
+fn replace_in_sum<K: Ord + Copy>(sums: &mut BTreeMap<K, Amount>, key: K, old: Amount, new: Amount) {
+    let sum = sums.entry(key).or_default();
+    *sum = *sum + new - old;
+    if *sum == Amount::default() {
+        sums.remove(&key);
+    }
+}
+
+impl Totals {
+    fn replace_amount(&mut self, quotas: &QuotaTable, account: Account, old: Amount, new: Amount) {
+        replace_in_sum(&mut self.by_account, account, old, new);
+        for key in quotas.list_account_keys(account) {
+            replace_in_sum(&mut self.by_key, key, old, new);
+        }
+    }
+
+    /// Call it when trees may have moved, or quotas have been set or removed.
+    fn recompute_keys(&mut self, quotas: &QuotaTable) {
+        for (account, amount) in std::mem::take(self).by_account {
+            self.replace_amount(quotas, account, Amount::default(), amount);
+        }
+    }
+
+    fn get_amount(&self, key: QuotaKey) -> Amount {
+        self.by_key.get(&key).copied().unwrap_or_default()
+    }
+}
+
+#[derive(Default)]
+struct SessionCredit {
+    balances: BTreeMap<Account, Balance>,
+    version: AccountVersion,
+}
+
+/// The changes that [`CreditTable::plan_allotments`] proposes.
+#[derive(Default)]
+pub struct AllotmentPlan {
+    pub lowered: Vec<(QuotaKey, Amount)>,
+    pub demands: Vec<(QuotaKey, Demand)>,
+}
+
+#[derive(Default)]
+pub struct CreditTable {
+    quotas: QuotaTable,
+    space: SpaceShare,
+    sessions: BTreeMap<SessionId, SessionCredit>,
+    outstanding: Totals,
+    outstanding_space_bytes: u64,
+    /// Each with the time of its latest request.
+    waiters: BTreeMap<WaiterId, (Requirement, Instant)>,
+    waiting: Totals,
+    waiting_space_bytes: u64,
+    /// What earlier leaders may have granted to the sessions that have not reported yet.
+    inherited_bytes: BTreeMap<QuotaKey, u64>,
+    /// The allotments that are being lowered.
+    lowered_allotments: BTreeMap<QuotaKey, Amount>,
+    remote_needs: BTreeMap<QuotaKey, Amount>,
+    space_refusal_time: Option<Instant>,
+}
+
+impl CreditTable {
+    pub fn new(quotas: &QuotaTable) -> Self {
+        let allotments = quotas.allotments.iter();
+        Self {
+            inherited_bytes: allotments
+                .map(|(&key, &allotment)| (key, (allotment - quotas.get_local_usage(key)).bytes))
+                .collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Call it before each other method.
+    pub fn set_inputs(&mut self, quotas: QuotaTable, space: SpaceShare) {
+        if !quotas.quotas.ptr_eq(&self.quotas.quotas) {
+            self.outstanding.recompute_keys(&quotas);
+            self.waiting.recompute_keys(&quotas);
+        }
+        (self.quotas, self.space) = (quotas, space);
+    }
+
+    /// Call it once every session has reported its credit in this term, or has ended.
+    pub fn release_inherited_credit(&mut self) {
+        self.inherited_bytes.clear();
+    }
+
+    fn get_share(&self, key: QuotaKey) -> QuotaShare {
+        let inherited_bytes = self.inherited_bytes.get(&key).copied().unwrap_or(0);
+        let logged_allotment = self.quotas.get_allotment(key);
+        QuotaShare {
+            limit: self.quotas.find_limit(key).unwrap_or_default(),
+            allotment: (self.lowered_allotments.get(&key)).map_or(logged_allotment, |lowered| {
+                lowered.min_fields(logged_allotment)
+            }),
+            local_usage: self.quotas.get_local_usage(key),
+            remote_usage: self.quotas.get_remote_usage(key),
+            outstanding: self.outstanding.get_amount(key) + Amount::for_bytes(inherited_bytes),
+            waiting: self.waiting.get_amount(key),
+            remote_need: self.remote_needs.get(&key).copied().unwrap_or_default(),
+        }
+    }
+
+    /// Lists the quotas that limit the bytes of `account`.
+    fn list_byte_shares(&self, account: Account) -> impl Iterator<Item = QuotaShare> {
+        (self.quotas.list_account_keys(account))
+            .map(|key| self.get_share(key))
+            .filter(|share| share.limit.bytes < u64::MAX)
+    }
+
+    pub fn get_balance(&self, session: SessionId, account: Account) -> Balance {
+        let balance =
+            (self.sessions.get(&session)).and_then(|credit| credit.balances.get(&account));
+        balance.copied().unwrap_or_default()
+    }
+
+    fn set_balance(&mut self, session: SessionId, account: Account, new: Balance) {
+        let balances = &mut self.sessions.entry(session).or_default().balances;
+        let old = balances.insert(account, new).unwrap_or_default();
+        let [old_bytes, new_bytes] = [old, new].map(Balance::get_outstanding_bytes);
+        if old_bytes != new_bytes {
+            self.outstanding_space_bytes = self.outstanding_space_bytes + new_bytes - old_bytes;
+            let [old, new] = [old_bytes, new_bytes].map(Amount::for_bytes);
+            (self.outstanding).replace_amount(&self.quotas, account, old, new);
+        }
+    }
+
+    pub fn merge_balances(&mut self, session: SessionId, balances: &[(Account, Balance)]) {
+        for &(account, reported) in balances {
+            let known = self.get_balance(session, account);
+            let merged = Balance {
+                granted_bytes: known.granted_bytes.max(reported.granted_bytes),
+                released_bytes: known.released_bytes.max(reported.released_bytes),
+            };
+            self.set_balance(session, account, merged);
+        }
+    }
+
+    /// Returns the grants that `report` lacks.
+    pub fn merge_report(
+        &mut self,
+        session: SessionId,
+        report: &CreditReport,
+    ) -> Vec<(Account, u64)> {
+        self.merge_balances(session, &report.balances);
+        let credit = self.sessions.entry(session).or_default();
+        credit.version = credit.version.max(report.version);
+        let reported = BTreeMap::from_iter(report.balances.iter().copied());
+        let is_unreported = |(account, granted_bytes): &(Account, u64)| {
+            *granted_bytes
+                > reported
+                    .get(account)
+                    .map_or(0, |balance| balance.granted_bytes)
+        };
+        (credit.balances.iter())
+            .map(|(account, balance)| (*account, balance.granted_bytes))
+            .filter(is_unreported)
+            .collect()
+    }
+
+    /// Whether `session` has credit that a limit no longer covers, or that a waiting write needs.
+    pub fn is_recalled(&self, session: SessionId) -> bool {
+        let balances = self.sessions.get(&session).into_iter();
+        let mut accounts = (balances.flat_map(|credit| &credit.balances))
+            .filter(|(_, balance)| balance.get_outstanding_bytes() > 0);
+        accounts.any(|(account, _)| {
+            self.find_spare_space_bytes().is_none()
+                || (self.list_byte_shares(*account)).any(|share| share.is_oversubscribed())
+        })
+    }
+
+    /// Lists the sessions that may still spend credit from before `version`.
+    pub fn list_outdated_sessions(&self, version: AccountVersion) -> Vec<SessionId> {
+        let sessions = self.sessions.iter().filter(|(_, credit)| {
+            credit.version < version
+                && (credit.balances.values()).any(|balance| balance.get_outstanding_bytes() > 0)
+        });
+        sessions.map(|(session, _)| *session).collect()
+    }
+
+    fn find_spare_space_bytes(&self) -> Option<u64> {
+        (self.space).find_spare_bytes(self.outstanding_space_bytes + self.waiting_space_bytes)
+    }
+
+    fn add_credit(&mut self, session: SessionId, account: Account, added_bytes: u64) {
+        let mut balance = self.get_balance(session, account);
+        balance.granted_bytes += added_bytes;
+        self.set_balance(session, account, balance);
+    }
+
+    /// Grants credit ahead of its use, until that and `held_bytes` are one mount's share of what remains.
+    pub fn grant_spare_credit(&mut self, session: SessionId, account: Account, held_bytes: u64) {
+        let mount_count = self.sessions.len().max(1) as u64;
+        let mut target_bytes = MAX_CREDIT_BYTES.min(self.space.exclusive_bytes / mount_count);
+        let mut spare_bytes = self.find_spare_space_bytes().unwrap_or(0);
+        for share in self.list_byte_shares(account) {
+            target_bytes = target_bytes.min(share.get_remainder().bytes / (2 * mount_count));
+            spare_bytes = spare_bytes.min((share.get_grantable() - share.waiting).bytes);
+        }
+        let added_bytes = target_bytes.saturating_sub(held_bytes).min(spare_bytes / 2);
+        self.add_credit(session, account, added_bytes);
+    }
+
+    /// Returns whether it has granted `requirement.quota`. Otherwise the request counts as waiting. A lack of
+    /// space is final only after `space_timeout`.
+    pub fn grant_credit(
+        &mut self,
+        (session, id): (SessionId, WaiterId),
+        requirement: Requirement,
+        space_timeout: Duration,
+        now: Instant,
+    ) -> Result<bool, FileError> {
+        self.remove_waiter(id);
+        let Requirement {
+            account,
+            quota,
+            space_bytes,
+            is_reservation,
+            wait_duration,
+        } = requirement;
+        let mut is_allotted = true;
+        for share in self.list_byte_shares(account) {
+            if quota.bytes > share.get_headroom().bytes {
+                return Err(FileError::QuotaExceeded);
+            }
+            is_allotted &= quota.bytes <= share.get_grantable().bytes;
+        }
+        if self.space.is_exceeded(space_bytes, is_reservation) {
+            if wait_duration < space_timeout {
+                return Ok(false);
+            }
+            self.space_refusal_time = (!is_reservation).then_some(now).or(self.space_refusal_time);
+            return Err(FileError::NoSpace);
+        }
+        let outstanding_bytes = self.outstanding_space_bytes;
+        let is_granted =
+            is_allotted && (self.space).can_grant(space_bytes, is_reservation, outstanding_bytes);
+        match is_granted {
+            true => self.add_credit(session, account, quota.bytes),
+            false => self.add_waiter(id, requirement, now),
+        }
+        Ok(is_granted)
+    }
+
+    pub fn add_waiter(&mut self, id: WaiterId, requirement: Requirement, now: Instant) {
+        let Requirement { account, quota, .. } = requirement;
+        self.remove_waiter(id);
+        self.waiters.insert(id, (requirement, now));
+        self.waiting_space_bytes += requirement.space_bytes;
+        (self.waiting).replace_amount(&self.quotas, account, Amount::default(), quota);
+    }
+
+    pub fn remove_waiter(&mut self, id: WaiterId) {
+        if let Some((requirement, _)) = self.waiters.remove(&id) {
+            let Requirement { account, quota, .. } = requirement;
+            self.waiting_space_bytes -= requirement.space_bytes;
+            (self.waiting).replace_amount(&self.quotas, account, quota, Amount::default());
+        }
+    }
+
+    /// Forgets abandoned requests, and the credit of the sessions for which `is_live` does not hold.
+    pub fn remove_expired(&mut self, is_live: impl Fn(SessionId) -> bool, now: Instant) {
+        let waiters = (self.waiters.iter()).filter(|(_, (_, time))| now >= *time + WAITER_TIMEOUT);
+        for id in Vec::from_iter(waiters.map(|(id, _)| *id)) {
+            self.remove_waiter(id);
+        }
+        for session in Vec::from_iter(self.sessions.keys().copied().filter(|id| !is_live(*id))) {
+            for account in Vec::from_iter(self.sessions[&session].balances.keys().copied()) {
+                self.set_balance(session, account, Balance::default());
+            }
+            self.sessions.remove(&session);
+        }
+    }
+
+    /// No later grant exceeds the lowered allotments, which the caller must commit.
+    pub fn plan_allotments(&mut self, shard_count: usize) -> AllotmentPlan {
+        let mut min_requests = BTreeMap::<QuotaKey, Amount>::new();
+        for (requirement, _) in self.waiters.values() {
+            for key in self.quotas.list_account_keys(requirement.account) {
+                let min_request = min_requests.entry(key).or_default();
+                *min_request = min_request.combine_fields(requirement.quota, |first, second| {
+                    [first, second]
+                        .into_iter()
+                        .filter(|value| *value > 0)
+                        .min()
+                        .unwrap_or(0)
+                });
+            }
+        }
+        self.lowered_allotments.clear();
+        let mut plan = AllotmentPlan::default();
+        for &key in self.quotas.quotas.keys() {
+            let (share, min_request) = (self.get_share(key), min_requests.get(&key).copied());
+            let (kept, demand) = match self.quotas.find_limit(key) {
+                Some(_) => share.plan_allotment(min_request.unwrap_or_default(), shard_count),
+                None => (Amount::default(), None),
+            };
+            plan.lowered
+                .extend((kept != share.allotment).then_some((key, kept)));
+            plan.demands.extend(demand.map(|demand| (key, demand)));
+        }
+        self.lowered_allotments.extend(plan.lowered.iter().copied());
+        plan
+    }
+
+    /// Call it once the lowered allotments are committed.
+    pub fn collect_claims(&mut self) -> OrdMap<QuotaKey, Claim> {
+        self.lowered_allotments.clear();
+        let keys =
+            (self.quotas.quotas.keys()).filter(|key| self.quotas.find_limit(**key).is_some());
+        keys.map(|&key| (key, self.get_share(key).get_claim()))
+            .collect()
+    }
+
+    pub fn set_remote_needs(&mut self, rows: Vec<(QuotaKey, Amount)>) {
+        self.remote_needs.extend(rows);
+    }
+
+    pub fn add_to_report(&self, report: &mut ShardReport, now: Instant) {
+        report.outstanding_credit_bytes = self.outstanding_space_bytes;
+        report.awaited_credit_bytes = self.waiting_space_bytes;
+        let allocation = &mut report.allocation;
+        allocation.has_refused_writes |=
+            (self.space_refusal_time).is_some_and(|time| now < time + REFUSAL_REPORT_DURATION);
+        for (requirement, _) in self.waiters.values() {
+            if requirement.space_bytes.min(self.space.segment_bytes) > self.space.deliverable_bytes
+            {
+                allocation.waiting_request_count += 1;
+                allocation.longest_wait = allocation.longest_wait.max(requirement.wait_duration);
+            }
+        }
+    }
+}

@@ -55,16 +55,10 @@ pub(crate) struct HeartbeatReply {
     pub evicted_node: Option<NodeId>,
 }
 
-/// Sent by the map leader to the nodes that it does not hear, whose seeds may all be down.
+/// Sent by the map leader to the nodes that it does not hear, whose seeds may all be down. A node
+/// that knows of a later recovery returns its own leader.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AnnounceLeader(pub LeaderHint);
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum AnnouncementReply {
-    Accepted(NodeId),
-    /// A recovery has superseded the sender. Has the node's own leader.
-    Superseded(Option<LeaderHint>),
-}
 
 /// Asks the map leader for a map with every change that was committed before the request.
 #[derive(Serialize, Deserialize)]
@@ -80,8 +74,6 @@ pub struct NodeInspection {
     pub is_cluster_member: bool,
     /// Whether the node stores a log of the cluster map's group.
     pub has_map_log: bool,
-    /// Whether the node has received a cluster map since its start.
-    pub has_map: bool,
     pub metadata_drive_fault: Option<MetadataDriveFault>,
     pub max_replica_count: usize,
 }
@@ -97,7 +89,7 @@ pub(crate) struct InitializeMap {
 
 define_requests! {
     310: Heartbeat => HeartbeatReply, Node, Control, IS_POINT_READ;
-    311: AnnounceLeader => AnnouncementReply, Node, Control;
+    311: AnnounceLeader => Option<LeaderHint>, Node, Control;
     312: InspectNode => NodeInspection, Admin, Control;
     313: InitializeMap => bool, Admin, Control;
     318: GetCurrentMap => Arc<ClusterMap>, Admin, Control;

@@ -1,8 +1,6 @@
 //! The cluster service of one node: its tasks and its routes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,7 +12,7 @@ use shinglefs_protocol::cluster::{
 use shinglefs_protocol::cluster_update::{
     ClusterUpdate, GetClusterUsage, UsageUpdate, WatchCluster,
 };
-use shinglefs_protocol::{Address, Error, GroupId, Request, Result};
+use shinglefs_protocol::{Error, GroupId, Request, Result};
 use shinglefs_replication::{GroupSet, ReplicaHost, StateMachine};
 use shinglefs_rpc::{Router, RpcClient};
 use tokio::sync::watch;
@@ -24,8 +22,8 @@ use tokio::time::{Instant, timeout};
 use crate::client::WATCH_HOLD_TIME;
 use crate::leader::{self, Monitor};
 use crate::messages::{
-    AnnounceLeader, AnnouncementReply, GetCurrentMap, Heartbeat, InitializeMap, InspectNode,
-    NodeIdentity, NodeInspection, NodeReport,
+    AnnounceLeader, GetCurrentMap, Heartbeat, InitializeMap, InspectNode, NodeIdentity,
+    NodeInspection, NodeReport,
 };
 use crate::state::MapState;
 use crate::{ClusterClient, ClusterConfig, heartbeat, reachability};
@@ -42,10 +40,6 @@ pub(crate) struct Context {
     pub last_reply_time: Mutex<Option<Instant>>,
     /// `Some` while this node leads an initialized cluster map.
     pub monitor: Mutex<Option<Monitor>>,
-    /// The senders of the heartbeats that arrived before this node had a map.
-    pub sender_addresses: watch::Sender<BTreeSet<Address>>,
-    /// How often this node has handed over the map because too few nodes accepted it.
-    pub handover_count: AtomicU32,
     /// Held from an administrative request's safety check until its commit.
     pub admin_lock: tokio::sync::Mutex<()>,
 }
@@ -58,11 +52,6 @@ impl Context {
             address: self.config.address.clone(),
             rack: self.config.rack.clone(),
         }
-    }
-
-    /// Whether a leader or a recovery has given this process a cluster map.
-    pub fn has_map(&self) -> bool {
-        self.client.get_map().version > 0 || self.host.has_restored_map()
     }
 
     /// Fails with `NotLeader` unless this node leads the cluster map.
@@ -157,7 +146,6 @@ impl Context {
                     .any(|status| status.group != GroupId::ClusterMap),
             max_replica_count: self.host.get_max_replica_count(),
             metadata_drive_fault: self.host.find_drive_fault(),
-            has_map: self.has_map(),
             has_map_log: statuses.iter().any(|status| !status.voters.is_empty()),
         }
     }
@@ -188,8 +176,6 @@ impl ClusterService {
             config,
             host,
             last_reply_time: Mutex::default(),
-            sender_addresses: watch::Sender::default(),
-            handover_count: AtomicU32::default(),
             monitor: Mutex::default(),
             admin_lock: tokio::sync::Mutex::default(),
         });
@@ -227,11 +213,6 @@ impl ClusterService {
         &self.context.client
     }
 
-    /// Whether the map leader has answered a recent heartbeat.
-    pub fn is_view_current(&self) -> bool {
-        self.context.is_view_current()
-    }
-
     /// Waits for a cluster map, which may have no shards yet.
     pub async fn wait_for_map(&self) -> Arc<ClusterMap> {
         self.context.client.view().wait_for_map(0).await;
@@ -252,16 +233,12 @@ impl ClusterService {
         self.add_route(router, |context, AnnounceLeader(hint)| {
             let (router, group) = (context.client.router(), GroupId::ClusterMap);
             if hint.term < context.client.get_map().get_min_term(group) {
-                return Ok(AnnouncementReply::Superseded(router.get_hint(group)));
+                return Ok(router.get_hint(group));
             }
             router.apply_hint(group, hint);
-            Ok(AnnouncementReply::Accepted(context.config.node))
+            Ok(None)
         });
         self.add_route(router, |context, request: Heartbeat| {
-            if context.client.get_map().version == 0 {
-                let address = request.identity.address.clone();
-                (context.sender_addresses).send_if_modified(|addresses| addresses.insert(address));
-            }
             context.with_monitor(|monitor, now| monitor.handle_heartbeat(request, now))
         });
         self.add_route(router, |context, request: PlaceColumn| {

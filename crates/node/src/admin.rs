@@ -39,10 +39,6 @@ pub struct ListZoneMaps;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountUsedZones;
 
-/// Stores the serial of a revoked certificate on the metadata drive, and refuses its holder.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SaveRevocation(pub u64);
-
 /// Switches the timing model of the drives that have one, until a restart. Returns their count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetDriveTiming {
@@ -71,7 +67,6 @@ define_requests! {
     803: SetDriveFault => (), Admin, Control;
     804: ListZoneMaps => Vec<(DriveDescription, String)>, Admin, Bulk;
     805: CountUsedZones => usize, Admin, Control;
-    806: SaveRevocation => (), Admin, Control;
     809: ListUnverifiedDrives => Vec<DriveId>, Admin, Control;
 }
 

@@ -4,16 +4,14 @@
 //!
 //! Invariants:
 //! - Heartbeats start after all drives, because a drive that is not reported counts as failed.
-//! - No file data is served and no fault is injected before the first cluster map, which lists the
-//!   revoked certificates. Those that the node knew before its restart are refused on every route.
-//! - Before that map, Raft requests are served only with the revocations of two other nodes, and
-//!   recovery requests only with those of as many nodes as half of the seeds. The latter need recent answers
-//!   whenever the map leader is silent.
+//! - No file data is served and no fault is injected before the first cluster map.
+//! - No request is served or sent unless a majority has recently confirmed the node's record of
+//!   revocations and restores. Only that exchange and pings are exempt.
 //! - Dropping a [`Node`] is a crash: nothing is flushed, and a restart recovers from the drives.
 
 pub mod admin;
+mod confirmation;
 mod drives;
-mod revocations;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,7 +19,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use shinglefs_cluster::{ClusterClient, ClusterConfig, ClusterService, NodeReport};
 use shinglefs_environment::Environment;
 use shinglefs_maintenance::{MaintenanceConfig, MaintenanceService};
@@ -29,14 +26,15 @@ use shinglefs_metadata::{MetadataConfig, MetadataService};
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::{Address, Error};
 use shinglefs_recovery::{DEFAULT_COPY_PERIOD, RecoveryService};
-use shinglefs_replication::{ReplicaHost, ReplicationConfig};
+use shinglefs_replication::{NodeRecord, ReplicaHost, ReplicationConfig};
 use shinglefs_rpc::{Network, Router, RpcClient, RpcServer};
 use shinglefs_storage::{DriveConfig, StorageService};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use confirmation::{CONFIRMATION_LEASE, SaveNodeRecord};
+use confirmation::{Confirmation, RecordExchange};
 pub use drives::NodeDrive;
-use revocations::RevocationFetcher;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -53,6 +51,8 @@ pub struct NodeOptions {
     pub maintenance: MaintenanceConfig,
     /// How often the node replaces the copies of the metadata on its data drives.
     pub metadata_copy_period: Duration,
+    /// Nodes that never return, so that the node needs only a majority of the others.
+    pub destroyed_addresses: Vec<Address>,
 }
 
 impl NodeOptions {
@@ -68,6 +68,7 @@ impl NodeOptions {
             metadata: MetadataConfig::default(),
             maintenance: MaintenanceConfig::default(),
             metadata_copy_period: DEFAULT_COPY_PERIOD,
+            destroyed_addresses: Vec::new(),
         }
     }
 }
@@ -89,7 +90,7 @@ pub struct Node {
     metadata: Arc<MetadataService>,
     maintenance: Arc<MaintenanceService>,
     _attachment: AbortOnDropHandle<()>,
-    _seed_task: AbortOnDropHandle<()>,
+    _confirmation_task: AbortOnDropHandle<()>,
     _drive_retries: JoinSet<()>,
 }
 
@@ -111,7 +112,12 @@ impl Node {
         let (drives, drive_retries) =
             drives::start_drives(&options, metadata_drive, data_drives, &environment).await?;
         let (node, storage) = (options.cluster.node, drives.storage.clone());
-        let rpc = RpcClient::new(network.clone());
+        let confirmation = Confirmation::new(node, environment.clone());
+        let check_lease = {
+            let confirmation = confirmation.clone();
+            move || confirmation.check_lease()
+        };
+        let rpc = RpcClient::new(network.clone()).with_precondition(check_lease.clone());
         let host = ReplicaHost::open(
             drives.metadata_device.clone(),
             node,
@@ -125,23 +131,35 @@ impl Node {
             name: drives.metadata_name.clone(),
             reason: error.to_string(),
         })?;
-        let refresh_revocations = {
-            // The lock keeps an older set from replacing a newer one.
-            let (host, apply) = (host.clone(), Arc::new(Mutex::new(apply_revocations)));
-            move || apply.lock()(&host.get_node_record().revoked_serials.clone())
+        let apply_record = {
+            let (host, storage) = (host.clone(), storage.clone());
+            move |record: &NodeRecord| {
+                apply_revocations(&record.revoked_serials);
+                if let Some(filesystem) = &record.filesystem {
+                    storage.set_min_terms(&filesystem.min_terms);
+                    for (&group, &term) in &filesystem.min_terms {
+                        host.record_leader_term(group, term);
+                    }
+                }
+            }
         };
-        refresh_revocations();
+        let exchange = RecordExchange::new(
+            options.cluster.clone(),
+            &options.destroyed_addresses,
+            host.clone(),
+            confirmation,
+            apply_record,
+        );
         // Until here, peers get a refused connection at once instead of a timeout.
         let listener = network.listen(&options.listen_address).await;
         let listener = listener.map_err(StartError::Listen)?;
 
         let cluster = ClusterService::start(
             host.clone(),
-            rpc.clone(),
+            rpc,
             environment.clone(),
             options.cluster.clone(),
         );
-        let fetcher = RevocationFetcher::new(options.cluster.clone(), host.clone());
         let recovery = RecoveryService::start(
             options.cluster,
             cluster.client().clone(),
@@ -165,45 +183,15 @@ impl Node {
                 false => Err(Error::NodeStarting { node }),
             }
         });
-        host.register_creation_routes(&mut router);
-        let mut recovery_router = Router::new();
-        recovery.register_routes(&mut recovery_router);
-        router.add_guarded_routes(recovery_router, {
-            let context = (
-                fetcher.clone(),
-                cluster.clone(),
-                refresh_revocations.clone(),
-            );
-            move || {
-                let (fetcher, cluster, refresh_revocations) = context.clone();
-                async move {
-                    fetcher
-                        .confirm_revocations(&cluster, refresh_revocations)
-                        .await
-                }
-            }
-        });
+        host.register_routes(&mut router);
+        recovery.register_routes(&mut router);
         metadata.register_routes(&mut router);
         maintenance.register_routes(&mut router);
         admin::register_query_routes(drives.clone(), &mut router);
-        router.add({
-            let context = (host.clone(), refresh_revocations.clone());
-            move |admin::SaveRevocation(serial)| {
-                let (host, refresh_revocations) = context.clone();
-                async move {
-                    host.update_node_record(|record| record.revoked_serials.extend([serial]));
-                    host.sync_node_record()
-                        .await
-                        .map(|()| refresh_revocations())
-                }
-            }
-        });
-        fetcher.restrict_admin_routes(&mut router);
-        host.register_peer_routes(&mut router);
-        fetcher.restrict_peer_routes(&mut router);
-        fetcher.register_routes(&mut router);
-        // A node whose seeds are all down learns of the map leader through these.
+        exchange.register_admin_routes(&mut router);
         cluster.register_routes(&mut router);
+        router.add_precondition(check_lease);
+        exchange.register_peer_routes(&mut router);
         cluster.register_relay(&mut router);
 
         let sources = (drives, maintenance.clone());
@@ -211,27 +199,13 @@ impl Node {
             move || create_report(&sources.0, &sources.1),
             storage.subscribe(),
         );
-        let fetch_task = AbortOnDropHandle::new(tokio::spawn({
-            let (fetcher, refresh_revocations) = (fetcher.clone(), refresh_revocations.clone());
-            async move { fetcher.fetch_from_peers(&rpc, refresh_revocations).await }
+        let confirmation_task = AbortOnDropHandle::new(tokio::spawn({
+            let (exchange, client) = (exchange.clone(), cluster.client().clone());
+            async move { exchange.renew_lease(&client).await }
         }));
-        let seed_task = AbortOnDropHandle::new(tokio::spawn({
-            let (fetcher, cluster) = (fetcher.clone(), cluster.clone());
-            let refresh_revocations = refresh_revocations.clone();
-            async move { fetcher.contact_seeds(&cluster, refresh_revocations).await }
-        }));
-        let handle_map = {
-            let (host, storage) = (host.clone(), storage.clone());
-            move |map: &ClusterMap| {
-                storage.set_min_terms(&map.min_terms);
-                host.update_node_record(|record| {
-                    record.revoked_serials.extend(&map.revoked_serials)
-                });
-                refresh_revocations();
-                has_map.store(true, Ordering::Release);
-                fetcher.mark_as_complete();
-                fetch_task.abort();
-            }
+        let handle_map = move |map: &ClusterMap| {
+            exchange.apply_map(map);
+            has_map.store(true, Ordering::Release);
         };
         let attachment = attach_services(
             cluster.clone(),
@@ -247,7 +221,7 @@ impl Node {
             metadata,
             maintenance,
             _attachment: AbortOnDropHandle::new(tokio::spawn(attachment)),
-            _seed_task: seed_task,
+            _confirmation_task: confirmation_task,
             _drive_retries: drive_retries,
         })
     }

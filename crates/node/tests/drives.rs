@@ -133,14 +133,17 @@ async fn drives_refuse_requests_until_revocations_are_known() {
     let (address, request) = (node.local_address(), ResetZone { location });
     let rpc = RpcClient::new(fixture.network.create_host("peer", Role::Node));
     let result = rpc.call(&address, &request, Duration::from_secs(1)).await;
-    let node = shinglefs_protocol::NodeId(0);
-    assert_eq!(result, Err(Error::NodeStarting { node }));
+    let expected = Err(Error::NodeIsolated {
+        reached_count: 1,
+        member_count: 5,
+    });
+    assert_eq!(result, expected);
     let request = SetDriveFault {
         drive: DriveSelector::Metadata,
         fault: Some(Fault::DeadDrive),
     };
     let result = rpc.call(&address, &request, Duration::from_secs(1)).await;
-    assert_eq!(result, Err(Error::NodeStarting { node }));
+    assert_eq!(result, expected);
 }
 
 #[tokio::test(start_paused = true)]

@@ -76,19 +76,16 @@ impl Survey {
         }
     }
 
-    /// Waits for a node that is fetching the revocations from its peers.
+    /// Waits for a node that has yet to reach a majority.
     async fn inspect_replicas(&self, address: &Address) -> Result<ReplicaInspection> {
         let deadline = Instant::now() + NODE_START_TIMEOUT;
         loop {
             match self.rpc.call(address, &InspectReplicas, CALL_TIMEOUT).await {
-                Err(error @ Error::NodeStarting { .. }) if Instant::now() >= deadline => {
-                    let reason = format!(
-                        "{error}, and reaches fewer than three nodes or half of its `cluster.seeds`; \
-                         start more nodes, or restart it without the destroyed ones among its seeds"
-                    );
+                Err(error) if error.is_node_waiting() && Instant::now() >= deadline => {
+                    let reason = format!("{address}: {error}");
                     return Err(Error::Unavailable { reason });
                 }
-                Err(Error::NodeStarting { .. }) => sleep(NODE_START_TIMEOUT / 32).await,
+                Err(error) if error.is_node_waiting() => sleep(NODE_START_TIMEOUT / 32).await,
                 result => return result,
             }
         }

@@ -6,7 +6,7 @@
 //!   while the metadata drive has failed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -121,7 +121,6 @@ pub struct ReplicaHost {
     leader_terms: watch::Sender<BTreeMap<GroupId, u64>>,
     /// Serializes the creation and deletion of replicas.
     life_cycle_lock: tokio::sync::Mutex<()>,
-    has_restored_map: AtomicBool,
     drive_task: AbortOnDropHandle<()>,
 }
 
@@ -147,7 +146,6 @@ impl ReplicaHost {
             services: watch::Sender::default(),
             leader_terms: watch::Sender::default(),
             life_cycle_lock: tokio::sync::Mutex::default(),
-            has_restored_map: AtomicBool::new(false),
             drive_task: AbortOnDropHandle::new(tokio::spawn(supervise_drive(
                 host.clone(),
                 device,
@@ -228,11 +226,6 @@ impl ReplicaHost {
     /// Returns the highest minimum term of the cluster map's group in any map, also before a restart.
     pub fn get_min_map_term(&self) -> u64 {
         self.context.read().store.get_min_map_term()
-    }
-
-    /// Whether a recovery has restored a replica of the cluster map in this process.
-    pub fn has_restored_map(&self) -> bool {
-        self.has_restored_map.load(Ordering::Relaxed)
     }
 
     /// Deletes the replica of `group`, now or when its drive works again, if a restore has superseded it.
@@ -462,7 +455,6 @@ impl ReplicaHost {
             .store
             .replace_replica(group, previous, id, meta, file))
         .await?;
-        (self.has_restored_map).fetch_or(group == GroupId::ClusterMap, Ordering::Relaxed);
         self.start_replica(group, id, true);
         Ok(())
     }

@@ -1,7 +1,6 @@
 //! The table from method numbers to handlers.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -82,26 +81,6 @@ impl Router {
             route.handler =
                 Box::new(move |body, payload| check().and_then(|()| handler(body, payload)));
             self.routes.insert(method, route);
-        }
-    }
-
-    /// Adds the routes of `other`. Each of their requests first awaits `check`, so their handlers may be
-    /// called in any order. Panics if a method already has a handler.
-    pub fn add_guarded_routes<F: Future<Output = Result<()>> + Send + 'static>(
-        &mut self,
-        other: Router,
-        check: impl Fn() -> F + Clone + Send + Sync + 'static,
-    ) {
-        for (method, mut route) in other.routes {
-            let (check, handler) = (check.clone(), Arc::<Handler>::from(route.handler));
-            route.handler = Box::new(move |body, payload| {
-                let (check, handler, body) = (check(), handler.clone(), body.to_vec());
-                Ok(Box::pin(async move {
-                    check.await?;
-                    handler(&body, payload)?.await
-                }))
-            });
-            self.insert_route(method, route);
         }
     }
 

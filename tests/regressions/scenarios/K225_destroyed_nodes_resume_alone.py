@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """The cluster map and a shard are recovered while three voters of each are paused. Those resume
 while all other nodes are down, and serve the old state.
 

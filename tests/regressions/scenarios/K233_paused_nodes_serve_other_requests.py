@@ -1,4 +1,3 @@
-# Expected: failure
 """Three nodes of ten are paused during a successful revocation, and resume while all others are
 down. They serve the revoked admin's `drive-fault`.
 

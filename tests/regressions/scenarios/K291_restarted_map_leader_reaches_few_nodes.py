@@ -1,6 +1,6 @@
-"""After a restart of all nodes, the map's leader reaches its voters, but no other node.
+"""After a restart of all nodes, two voters of the map reach its voters, but no other node.
 
-The other voters reach all nodes, so one of them must take over. --control cuts no link.
+The other voters reach all nodes, so the map must serve. --control cuts no link.
 """
 
 import time
@@ -9,7 +9,7 @@ from harness.calls import wait_until
 from harness.scenario import IS_CONTROL, run_scenario
 
 TIMEOUT_SECONDS = 60
-WAIT_WARNING = "the cluster map waits for more nodes"
+WAIT_WARNING = "this node is isolated"
 
 
 def check_restart(cluster):
@@ -28,8 +28,7 @@ def check_restart(cluster):
     old_counts = count_warnings()
     cluster.start_nodes(voters)
     assert wait_until(lambda: count_warnings() != old_counts, TIMEOUT_SECONDS)
-    counts = zip(voters, old_counts, count_warnings(), strict=True)
-    cut_links([node for node, old_count, count in counts if count > old_count])
+    cut_links(voters[:2])
     cluster.start_nodes(other_nodes)
     time.sleep(3)
     if not wait_until(lambda: "did not answer" not in cluster.format_status(), TIMEOUT_SECONDS):

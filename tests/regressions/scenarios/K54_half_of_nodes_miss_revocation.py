@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Half of the nodes are down during a forced revocation, which only the others store. They later
 start alone, and serve the revoked admin.
 """

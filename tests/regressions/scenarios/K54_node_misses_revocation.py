@@ -22,9 +22,9 @@ def check_cluster(cluster):
     cluster.stop_nodes([] if IS_CONTROL else [NODE])
     cluster.check_admin("credentials revoke --force", re.search(r"serial (\w+)", output)[1])
     cluster.kill_nodes(cluster.nodes)
-    for nodes in ([NODE], [0, 1]):
+    for nodes in ([NODE], [0, 1, 6]):
         cluster.start_nodes(nodes)
-        pattern = "shard 0|no cluster map" if nodes == [NODE] else rf"shard 0 +\w+ +\S*{NODE}"
+        pattern = "shard 0|reaches only" if nodes == [NODE] else rf"shard 0 +\w+ +\S*{NODE}"
         assert wait_until(
             lambda pattern=pattern: re.search(pattern, cluster.log_admin("metadata list")[1]), 30
         )
@@ -33,4 +33,4 @@ def check_cluster(cluster):
             return f"node {NODE} listed its replicas for the revoked credentials: {output}"
 
 
-run_scenario(check_cluster, mounts=1, nodes=6, shards=1)
+run_scenario(check_cluster, mounts=1, nodes=7, shards=1)

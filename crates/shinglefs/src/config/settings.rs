@@ -177,6 +177,8 @@ pub struct NodeSettings {
     pub peer_boot_timeout: Option<Period>,
     pub metadata_copy_period: Option<Period>,
     pub trash_retention: Option<Period>,
+    /// See `NodeOptions::destroyed_addresses`.
+    pub destroyed_nodes: Option<Vec<Endpoint>>,
 }
 
 /// An absent key means the default.

@@ -1,18 +1,19 @@
 //! `credentials`: issues, renews, shows and revokes certificates.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use shinglefs_environment::Environment;
-use shinglefs_node::admin::SaveRevocation;
 use shinglefs_protocol::Role;
 use shinglefs_protocol::cluster::{AdminAction, NodeLiveness};
 use shinglefs_rpc::{Authority, CertificateSerial, Credentials, Network};
 use tokio::time::timeout;
 
-use super::{change_cluster, list_up_nodes};
-use crate::admin::{AdminArguments, CALL_TIMEOUT, call_node};
+use super::change_cluster;
+use super::node_record::publish_node_record;
+use crate::admin::{AdminArguments, CALL_TIMEOUT};
 use crate::config::{Period, parse_hex_id};
 use crate::process::print_line;
 use crate::status::format_variant;
@@ -188,22 +189,9 @@ async fn revoke_certificate(
         }
     }
     change_cluster(&cluster, AdminAction::RevokeCertificate(serial.0), false).await?;
-    // A node would otherwise learn of it only with its next heartbeat, which a power cut can prevent.
-    let (nodes, request) = (list_up_nodes(&cluster), SaveRevocation(serial.0));
-    let calls = nodes
-        .iter()
-        .map(|&node| call_node(&cluster, node, &request));
-    let mut confirmed_count = nodes.len();
-    for error in join_all(calls).await.into_iter().filter_map(Result::err) {
-        eprintln!("warning: no confirmation from {error:#}");
-        confirmed_count -= 1;
-    }
-    // Half of the nodes serve a recovery without a cluster map.
-    let node_count = cluster.get_map().nodes.len();
-    ensure!(
-        2 * confirmed_count > node_count,
-        "only {confirmed_count} of {node_count} nodes have stored the revocation of {serial}, and the others \
-         accept it if they start without them; repeat the command once most nodes run"
-    );
+    let mut map = cluster.get_map();
+    Arc::make_mut(&mut map).revoked_serials.insert(serial.0);
+    (publish_node_record(&cluster, map).await)
+        .with_context(|| format!("the other nodes may still accept certificate {serial}"))?;
     print_line(format!("Revoked certificate {serial}."))
 }

@@ -21,6 +21,7 @@ use shinglefs_recovery::{
 };
 use shinglefs_rpc::RpcClient;
 
+use super::node_record::publish_node_record;
 use super::{fetch_status, format_table, list_up_nodes, wait_for_completion};
 use crate::admin::{AdminArguments, Connector};
 use crate::config::Endpoint;
@@ -276,6 +277,12 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
         Ok(report.map(|report| format!("the {} has no leader", report.group)))
     })
     .await?;
+    let fence_destroyed_nodes = async {
+        if options.destroyed_addresses.is_empty() {
+            return Ok(());
+        }
+        publish_node_record(&cluster, fetch_status(&cluster).await?.map).await
+    };
     let print_change = |description: String| {
         print_line(format!("repaired: {}", description.escape_debug())).map_err(|error| {
             let reason = format!("cannot print a repair: {error:#}");
@@ -283,10 +290,13 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
         })
     };
     let client = &Client::new(cluster.clone(), ClientConfig::default());
-    let repair_result = repair_namespace(&cluster, &print_change, &|parent, name| {
-        Box::pin(duplicate_file(client, parent, name))
-    })
-    .await;
+    let repair = async {
+        repair_namespace(&cluster, &print_change, &|parent, name| {
+            Box::pin(duplicate_file(client, parent, name))
+        })
+        .await
+    };
+    let (fence_result, repair_result) = tokio::join!(fence_destroyed_nodes, repair);
     client.close().await?;
     // They record the new terms, so that a second recovery from the same source issues other ids.
     // A plan omits the groups that an earlier plan or an interrupted command has restored.
@@ -295,6 +305,7 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
     {
         eprintln!("warning: not all copies were replaced; run `shinglefs metadata copy`: {error}");
     }
+    fence_result.context("the destroyed nodes may still serve the old state")?;
     repair_result.context(
         "cannot make the shards agree; stop the applications, and run this command again",
     )?;

@@ -10,6 +10,7 @@ pub mod fsck;
 pub mod inventory;
 pub mod metadata;
 pub mod mounts;
+mod node_record;
 mod paths;
 pub mod quota;
 pub mod scrub;

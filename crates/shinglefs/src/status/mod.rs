@@ -51,7 +51,7 @@ fn describe_failure(error: &anyhow::Error) -> Problem {
         kind: ProblemKind::Group,
         description: format!("{error:#}"),
         action: "Start the stopped nodes, and check their logs and the network. The cluster map \
-                 needs three of its five voters, and four after a power cut. If they will not \
+                 needs a majority of all nodes and three of its five voters, four after a power cut. If they will not \
                  return, run `shinglefs metadata recover --destroyed HOST:PORT,...`."
             .to_owned(),
     }

@@ -11,6 +11,7 @@ mod dropped_writes;
 mod failover;
 mod fence_model;
 mod fixture;
+mod isolated_nodes;
 mod late_writes;
 mod lost_blocks;
 mod metadata_drives;

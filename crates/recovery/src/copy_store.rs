@@ -23,7 +23,9 @@ use shinglefs_protocol::{
     AllocationId, BLOCK_PAYLOAD_BYTES, DriveId, Error, LeaseEpoch, Result, SegmentId, ShardId,
     ZoneId, codec,
 };
-use shinglefs_storage::{DriveService, StorageService, ZoneHeader, ZoneState, ZoneSummary};
+use shinglefs_storage::{
+    COMMIT_MARK_SEGMENT, DriveService, StorageService, ZoneHeader, ZoneState, ZoneSummary,
+};
 
 use crate::archive::{ArchiveHeader, ByteStream};
 use crate::messages::DriveScan;
@@ -243,7 +245,7 @@ impl CopyStore {
             {
                 scan.max_allocation_term = scan.max_allocation_term.max(allocation.term());
                 scan.max_shard = scan.max_shard.max(Some(allocation.shard()));
-                if allocation.term() > 0 {
+                if allocation.term() > 0 || segment == COMMIT_MARK_SEGMENT {
                     continue;
                 }
                 let location = ColumnLocation {

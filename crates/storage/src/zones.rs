@@ -8,14 +8,15 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::num::NonZeroU32;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::drive::{AllocationClass, BindZone, ColumnLocation, DriveReport};
 use shinglefs_protocol::{AllocationId, DriveId, Error, Result, ZoneId};
 use shinglefs_zone::{LABEL_ZONE, ZoneCondition, ZoneReport};
 
-use crate::ZoneHeader;
 use crate::state::get_block_offset;
+use crate::{COMMIT_MARK_SEGMENT, ZoneHeader};
 
 /// One in this many zones is refused to mounts. Each 1% adds about 0.25 to write amplification.
 const RESERVED_ZONE_DIVISOR: u32 = 384;
@@ -23,6 +24,13 @@ const RESERVED_ZONE_DIVISOR: u32 = 384;
 const RESERVED_SLOT_DIVISOR: u32 = 16;
 /// A retried bind is recognized until this many other binds have passed.
 const REMEMBERED_BIND_COUNT: usize = 1024;
+/// Each costs a restart one seek.
+const MAX_WELL_KNOWN_ZONE_COUNT: u32 = 8;
+
+/// Returns the zones that may hold commit marks. Columns take them last, so they tend to be the reserve.
+pub(crate) fn get_well_known_zones(zone_count: u32) -> Range<u32> {
+    zone_count / 2..zone_count / 2 + MAX_WELL_KNOWN_ZONE_COUNT.min(zone_count / 4)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ZoneState {
@@ -258,11 +266,8 @@ impl ZoneTable {
             self.refused_bind_count += 1;
             return Err(Error::NoOpenZoneSlot { drive });
         }
-        let zone = match request.is_outer_zone_preferred {
-            true => self.empty_zones.pop_first(),
-            false => self.empty_zones.pop_last(),
-        };
-        let zone = zone.expect("checked above");
+        let zone = (self.select_zone(request)).ok_or(Error::NoEmptyZone { drive })?;
+        self.empty_zones.remove(&zone);
         let entry = self.get_entry_mut(zone);
         entry.state = ZoneState::Open;
         entry.header = Some(header);
@@ -272,6 +277,19 @@ impl ZoneTable {
         }
         self.recent_binds.push_back((header, zone));
         Ok((zone, true))
+    }
+
+    fn select_zone(&self, request: &BindZone) -> Option<ZoneId> {
+        let Range { start, end } = get_well_known_zones(self.entries.len() as u32);
+        let (start, end) = (ZoneId(start), ZoneId(end));
+        let mut other_zones =
+            (self.empty_zones.range(..start)).chain(self.empty_zones.range(end..));
+        let other_zone = match request.is_outer_zone_preferred {
+            _ if request.segment == COMMIT_MARK_SEGMENT => None,
+            true => other_zones.next(),
+            false => other_zones.next_back(),
+        };
+        (other_zone.or_else(|| self.empty_zones.range(start..end).next())).copied()
     }
 
     pub fn has_slot(&self, zone: ZoneId) -> bool {

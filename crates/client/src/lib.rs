@@ -26,7 +26,7 @@ use shinglefs_session::{Leases, Sessions};
 pub use activity::{ActivityRecorder, CompletedFlush};
 pub use file::{Access, File};
 pub use locks::{ExclusiveLock, LockRequest};
-pub use mmap::{ChangeKind, PAGE_BYTES, RangeChange};
+pub use mmap::{ChangeKind, PAGE_BYTES, RangeChange, RecordSeal, SpillFile};
 pub use namespace::NewInode;
 pub use namespace::directory::Directory;
 pub use read::{Fingerprint, SeekTarget};

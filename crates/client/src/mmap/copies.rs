@@ -1,13 +1,11 @@
 //! Immutable copies of mapped pages: the bases for merges, and the stores that have been refused.
 //!
 //! The kernel reports no eviction and accepts any number of stores. So the copies above
-//! [`MAX_MEMORY_PAGE_COUNT`] are in one unnamed file, which the host caches as memory allows. If that
+//! [`MAX_MEMORY_PAGE_COUNT`] are in one [`SpillFile`], which the host caches as memory allows. If that
 //! file has no space, they stay in memory, and the mount drops cached pages to free their bases.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
@@ -16,6 +14,7 @@ use rangemap::RangeSet;
 use tokio::time::Instant;
 
 use super::merge::{PAGE_BYTES, Page, hash_page, pad_page};
+use super::spill::{RecordSeal, SpillFile};
 
 const MAX_MEMORY_PAGE_COUNT: usize = (64 << 20) / PAGE_BYTES;
 /// Above this count, which only a failure of the file allows, each file keeps few bases.
@@ -36,7 +35,7 @@ pub(crate) struct PageStore {
 struct StoreState {
     memory_page_count: usize,
     /// It exists while it has a page.
-    file: Option<Arc<File>>,
+    file: Option<Arc<SpillFile>>,
     used_slots: RangeSet<u64>,
 }
 
@@ -48,14 +47,14 @@ enum Location {
     /// It has the store whose limit it counts towards.
     Memory(Box<Page>, Option<Arc<PageStore>>),
     /// It has the index of its slot.
-    File(u64, Arc<PageStore>),
+    File(u64, RecordSeal, Arc<PageStore>),
 }
 
 impl Drop for Location {
     fn drop(&mut self) {
         match self {
             Self::Memory(_, Some(store)) => store.state.lock().memory_page_count -= 1,
-            Self::File(slot, store) => store.free_slots(*slot..*slot + 1),
+            Self::File(slot, _, store) => store.free_slots(*slot..*slot + 1),
             _ => {}
         }
     }
@@ -101,10 +100,10 @@ impl PageCopy {
         match &self.0.1 {
             Location::Zeros => Some(page),
             Location::Memory(page, _) => Some(**page),
-            Location::File(slot, store) => {
+            Location::File(slot, seal, store) => {
                 let file = store.state.lock().file.clone()?;
-                let result = file.read_exact_at(&mut page, slot * PAGE_BYTES as u64);
-                (result.is_ok() && hash_page(&page) == self.hash()).then_some(page)
+                let result = file.read_record(slot * PAGE_BYTES as u64, seal, &mut page);
+                result.is_ok().then_some(page)
             }
         }
     }
@@ -156,13 +155,15 @@ impl PageStore {
     fn spill_pages(self: &Arc<Self>, pages: &[Page]) -> io::Result<Vec<Location>> {
         let (file, slots) = self.allocate_slots(pages.len() as u64)?;
         let offset = slots.start * PAGE_BYTES as u64;
-        let locations = Vec::from_iter(slots.map(|slot| Location::File(slot, self.clone())));
-        file.write_all_at(pages[..locations.len()].as_flattened(), offset)?;
-        Ok(locations)
+        let data = pages[..(slots.end - slots.start) as usize].as_flattened();
+        let seals = (file.write_records(offset, data, PAGE_BYTES))
+            .inspect_err(|_| self.free_slots(slots.clone()))?;
+        let create_location = |(slot, seal)| Location::File(slot, seal, self.clone());
+        Ok(slots.zip(seals).map(create_location).collect())
     }
 
     /// Returns the first free range, up to `max_count` slots.
-    fn allocate_slots(&self, max_count: u64) -> io::Result<(Arc<File>, Range<u64>)> {
+    fn allocate_slots(&self, max_count: u64) -> io::Result<(Arc<SpillFile>, Range<u64>)> {
         let directory = self.spill_directory.get().ok_or(io::ErrorKind::NotFound)?;
         let mut state = self.state.lock();
         let gap = state.used_slots.gaps(&(0..u64::MAX)).next();
@@ -175,7 +176,7 @@ impl PageStore {
         }
         let file = match &state.file {
             Some(file) => file.clone(),
-            None => Arc::new(tempfile::tempfile_in(directory)?),
+            None => Arc::new(SpillFile::create(directory)?),
         };
         let slots = gap.start..gap.end.min(gap.start + max_count);
         state.used_slots.insert(slots.clone());

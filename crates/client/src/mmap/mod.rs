@@ -9,6 +9,7 @@ mod conflicts;
 mod copies;
 mod merge;
 mod refusals;
+mod spill;
 mod stored_ranges;
 
 use std::ops::Range;
@@ -24,6 +25,7 @@ pub use changes::{ChangeKind, RangeChange};
 pub(crate) use conflicts::overlay_stores;
 pub(crate) use copies::{PageCopy, PageStore};
 pub use merge::PAGE_BYTES;
+pub use spill::{RecordSeal, SpillFile};
 pub(crate) use stored_ranges::list_stored_ranges;
 
 use crate::open_inodes::OpenInode;

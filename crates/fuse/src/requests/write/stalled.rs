@@ -1,17 +1,16 @@
 //! Holds the data of writes that cannot enter the write buffer at once.
 //!
 //! The kernel hands over a write with its data, and a FUSE thread that stopped reading would delay all
-//! other requests. So data above the memory limit waits in unnamed temporary files.
+//! other requests. So data above the memory limit waits in encrypted temporary files.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use fuser::Errno;
 use parking_lot::Mutex;
+use shinglefs_client::{RecordSeal, SpillFile};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::convert::{MAX_REQUEST_BYTES, RequestResult, run_blocking};
@@ -25,14 +24,15 @@ pub struct StalledWrites {
     load_budget: Arc<Semaphore>,
     spill_directory: PathBuf,
     /// The newest file, and its length.
-    spill_file: Mutex<(Weak<File>, u64)>,
+    spill_file: Mutex<(Weak<SpillFile>, u64)>,
 }
 
 pub enum StalledData {
     Copied(Bytes, OwnedSemaphorePermit),
     Spilled {
-        file: Arc<File>,
+        file: Arc<SpillFile>,
         offset: u64,
+        seal: RecordSeal,
         length_bytes: usize,
         budget: Arc<Semaphore>,
     },
@@ -65,14 +65,15 @@ impl StalledWrites {
         let mut newest = self.spill_file.lock();
         let (file, offset) = match newest.0.upgrade() {
             Some(file) if newest.1 < MAX_SPILL_FILE_BYTES => (file, newest.1),
-            _ => (Arc::new(tempfile::tempfile_in(&self.spill_directory)?), 0),
+            _ => (Arc::new(SpillFile::create(&self.spill_directory)?), 0),
         };
         *newest = (Arc::downgrade(&file), offset + data.len() as u64);
         drop(newest);
-        file.write_all_at(data, offset)?;
+        let seal = file.write_records(offset, data, data.len())?.remove(0);
         Ok(StalledData::Spilled {
             file,
             offset,
+            seal,
             length_bytes: data.len(),
             budget: self.load_budget.clone(),
         })
@@ -87,13 +88,14 @@ impl StalledData {
             Self::Spilled {
                 file,
                 offset,
+                seal,
                 length_bytes,
                 budget,
             } => {
                 let permit = budget.acquire_many_owned(length_bytes as u32).await;
                 run_blocking(move || {
                     let mut data = vec![0; length_bytes];
-                    file.read_exact_at(&mut data, offset)?;
+                    file.read_record(offset, &seal, &mut data)?;
                     Ok((data.into(), permit.expect("the semaphore is never closed")))
                 })
                 .await

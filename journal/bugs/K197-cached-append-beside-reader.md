@@ -12,7 +12,7 @@ A process appends through an `O_RDWR` descriptor to which `fcntl` has added `O_A
 
 Such a descriptor [uses the page cache](K45-read-into-mapping-is-lost.md), so the kernel copies the record into its pages at its own size, before it sends a request. The append commits at a higher offset. By the source, a raise of the size, or the kernel's own after the reply, exposes those pages before the mount has dropped them.
 
-## Why it stays open
+## Why it stayed open
 
 An attempt waited up to 200 ms for that invalidation before the reply. It left 2 wrong reads of 5,810 in two runs, against 27 of 8,856 in one run without it, and each run completed a third as many reads. It was not kept. The writer holds the lock of an incomplete last page until the reply, so that wait often times out, and no wait covers a raise between the copy and the request.
 
@@ -20,4 +20,8 @@ Only a descriptor that bypasses the cache avoids the copy. The `open` decides th
 
 ## Tests
 
-The `K197` scenario, an expected failure.
+The `K197` scenario.
+
+## Final fix
+
+The size rises under the inode's lock, and the append [drops its copy before the reply](../last-page.md#the-page-that-a-write-has-locked-k352-k197). The scenario is strict.

@@ -17,7 +17,7 @@ The kernel kept its old size after a short fill.
 The mount [lowers the size first](K63-locked-read-returns-zeros.md). The 15 ms that a reader gets before the size rises now count from the moment at which its page is dropped, not from the fill.
 Before a smaller size reaches the kernel, the mount drops the page that it would zero in place. If the page may be dirty or locked by a waiting fill, it waits only 15 ms for that.
 
-## Why it stays open
+## Why it is a limit of FUSE
 
 A reader can still be preempted between taking the padded page and loading the size. [fuse-contract.md](../fuse-contract.md#two-limits-that-the-protocol-cannot-remove)
 shows that no notification prevents that. Only bypassing the cache does, which [loses the reads into mappings](K45-read-into-mapping-is-lost.md) for good, and forbids shared mappings before Linux 6.6.

@@ -34,7 +34,7 @@ The bound rises before the kernel's size does, and a review showed that a page w
 | A truncation raised the size to the end of the page | Stores beyond the old size were committed, and reads saw that size |
 | Only a file with cached pages was raised before the reply | `fallocate` lost the bytes in 2 of 720 files |
 
-## Why it stays open
+## Why it stayed open
 
 `fuse_perform_write` reads the size and then zeroes the page, without a request or a lock that a raise takes. If a raise ends before that page's write-back, the zeros are the same as a program's stores of zeros.
 Both attempts to tell them apart lost data in more common uses, and were undone. The scenario loses 8 of 180 files, against 12 on c6e99a02; a debug build loses about a quarter.
@@ -47,4 +47,8 @@ A write-back of a page with padding is merged also after a write to that page. A
 
 ## Tests
 
-The `K276` scenarios, of which `write_zeroes_refilled_page` and `truncation_zeroes_refilled_page` are expected to fail in some runs.
+The `K276` scenarios.
+
+## Final fix
+
+[One rule](../last-page.md) replaced the second drop and the raise to a reported size. All `K276` scenarios are strict.

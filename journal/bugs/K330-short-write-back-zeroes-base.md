@@ -26,4 +26,8 @@ One more copy of a page for each such write-back.
 
 ## Tests
 
-The `K330` scenarios, of which `fill_of_other_page_zeroes_base` is expected to fail in some runs. It lost 2 to 7 of 1,800 records in each of five runs of a debug build.
+The `K330` scenarios. It lost 2 to 7 of 1,800 records in each of five runs of a debug build.
+
+## Final fix
+
+A short write-back now [replaces only its own bytes](../last-page.md) of the base. Both scenarios are strict.

@@ -16,7 +16,7 @@ As in [K276](K276-extension-zeroes-bytes-of-other-mount.md), a fill during a rai
 
 The rest of that page counts as padding, which forces the merge. One of 16 runs still lost records.
 
-## Why it stays open
+## Why it stayed open
 
 The cause of that loss is not known. The kernel may zero the page at one size and send it at a larger one; such zeros are the same as stores, and K276 has two failed attempts to tell them apart.
 
@@ -28,4 +28,8 @@ A merge for each write-back of such a page after the file has grown, until its n
 
 ## Tests
 
-The `K331` scenario, which is expected to fail in some runs.
+The `K331` scenario.
+
+## Final fix
+
+The kernel does send zeros from an earlier size. A fill now [raises the size first](../last-page.md), and the scenario is strict.

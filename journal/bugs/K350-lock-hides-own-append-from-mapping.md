@@ -26,3 +26,7 @@ Such a lock waits for a commit and a query.
 ## Tests
 
 The `K350` scenario.
+
+## Final fix
+
+The mount counts appends. If one was buffered at any time between the request and the end of the revalidation, it queries and raises the size while it [holds the inode's lock](../last-page.md), so that no further one starts at the old size. `K350_lock_hides_concurrent_append` failed for 70 of 100 files before.

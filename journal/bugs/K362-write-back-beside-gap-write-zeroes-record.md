@@ -18,7 +18,7 @@ A fill during the write has bytes above the kernel's size, which the kernel zero
 
 A fill below the end of a cached write in progress has the version 0 if it finds data in the padding of an earlier fill.
 
-## Why it stays open
+## Why it stayed open
 
 The first case still lost 4 of 150 files. The cause is not known.
 
@@ -32,4 +32,8 @@ The write-backs of such a page, and of up to 63 around it, merge if another moun
 
 ## Tests
 
-`K362_write_back_beside_gap_write_zeroes_record` is expected to fail in some runs. `K362_earlier_remote_write_loses_stores` fails with that attempt.
+`K362_write_back_beside_gap_write_zeroes_record`. `K362_earlier_remote_write_loses_stores` fails with that attempt.
+
+## Final fix
+
+The merge took the kernel's zeros for stores, because the base had the record. A fill now [raises the size first](../last-page.md), and the version 0 is gone. Both scenarios are strict.

@@ -19,7 +19,7 @@ only after the stale pages are gone, so that no store which follows it can reach
 
 A cached write has the same races, because the kernel unlocks the page between its copy and its request. It takes its bytes from a write-back that has overtaken it, and drops a page that may have been filled again in between.
 
-## Why it stays open
+## Why it is a limit of FUSE
 
 After the reply to a hole punch, `fuse_file_fallocate` calls `truncate_pagecache_range`, which discards dirty pages without a request. It blocks page faults only for DAX (Linux 6.12.124).
 A process that stores into the hole as soon as it sees the zeros, before `fallocate` has returned, lost 72 of 100 stores. The mount cannot hide the zeros until then:
@@ -29,6 +29,7 @@ A process that stores into the hole as soon as it sees the zeros, before `falloc
 | Delay the fills of the range until the inode's lock is free | The truncation waits for their locked pages, with that lock |
 | Leave the old pages to the kernel | `truncate_inode_pages_range` makes a second pass, which removes a page that was filled and stored to after the first |
 | Punch the hole after the reply | The caller could then read the old bytes |
+| Refuse a hole in a file that may be mapped | `mmap` sends no request, so that is every file that was read through `O_RDWR`. fsx and databases would meet the error |
 
 ## Cost
 

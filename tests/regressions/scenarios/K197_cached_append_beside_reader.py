@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A process appends through an O_RDWR descriptor to which `fcntl` has added O_APPEND, beside
 another mount's appends. A reader on its mount gets those bytes at offsets that hold the other
 mount's.

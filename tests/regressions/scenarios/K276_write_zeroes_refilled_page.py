@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Beside an fstat and stores to the last page, a write beyond the end makes its mount commit zeros
 over another mount's bytes. With --control, an fstat returns before the write.
 """

@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: reads that ended in zeros, by mount
 """Cached reads on two mounts race with truncations inside a page, whose rest the kernel zeroes.
 
 With --control, the file keeps its size.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Fsynced stores into a record that was just written at the end are lost, if that write races with
 a write-back and a fill of another page while another mount changes the file.
 With --control, the other mount does not write.

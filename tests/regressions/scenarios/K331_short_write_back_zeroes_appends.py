@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A mount appends and fsyncs records. Processes of another mount store to a header in the same
 page, query the size and close the file. That mount then commits zeros over the records.
 With --control, nobody stores.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A write a few bytes beyond the end must not wait for the page that it has locked itself.
 
 One process on one mount writes aligned records, verifies each, and evicts the cached pages.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A write beyond the kernel's size passes over another mount's fsynced record. Before its reply,
 another thread stores to that page and writes it back. The next store must not zero the record.
 

@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: \d+ of \d+ stores are lost
 """A process stores to its mapping as soon as it sees the zeros of a hole. The kernel then discards
 the range once more, before fallocate returns. With --control, the store follows that return.
 """

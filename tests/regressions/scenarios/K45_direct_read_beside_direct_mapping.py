@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: \d+ of \d+ bytes are missing after fsync
 """An O_DIRECT read fills a shared mapping while another thread maps an O_DIRECT descriptor of the
 same file, for which the kernel drops all pages.
 

@@ -1,4 +1,4 @@
-# Expected: failure
+# Expected violation: the file's only user got SIGIO
 """On a mount in its own pid namespace, an unlock breaks its caller's write lease with SIGIO."""
 
 import fcntl

@@ -87,13 +87,6 @@ impl ChangeTable {
             .await;
     }
 
-    /// Whether a cached write that ends above `offset` is in progress.
-    pub fn has_cached_write_above(&self, offset: u64) -> bool {
-        self.state.lock().has_change(u64::MAX, |change| {
-            change.kind == ChangeKind::Cached && change.range.end > offset
-        })
-    }
-
     /// Waits until the changes of `range` are visible. Returns the id to pass to [`Self::finish_fill`].
     pub async fn begin_fill(&self, range: &Range<u64>) -> u64 {
         let next_id = self.state.lock().next_id;

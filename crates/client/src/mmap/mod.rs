@@ -8,6 +8,7 @@ mod changes;
 mod conflicts;
 mod copies;
 mod merge;
+mod padding;
 mod refusals;
 mod spill;
 mod stored_ranges;
@@ -18,8 +19,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rangemap::RangeSet;
-use shinglefs_protocol::{InodeId, Result};
+use shinglefs_protocol::{FileError, InodeId, Result};
 
 pub use changes::{ChangeKind, RangeChange};
 pub(crate) use conflicts::overlay_stores;
@@ -34,6 +34,7 @@ use crate::{Client, File, WritePosition};
 use bases::PageBases;
 use changes::ChangeTable;
 use merge::Page;
+use padding::Padding;
 
 /// A merge reads and rewrites a whole chunk.
 const MAX_CHUNK_BYTES: usize = 64 << 10;
@@ -52,23 +53,7 @@ struct State {
     bases: PageBases,
     /// Every page includes the changes up to this version.
     page_version: u64,
-    /// The zeros after the end of each short fill, and the pages of cached appends. Both may hide other mounts' bytes.
-    padding_ranges: RangeSet<u64>,
-    /// The highest end of a cached write since the latest fill.
-    written_end_offset: u64,
-    has_cached_writes: bool,
-}
-
-impl State {
-    /// Records that the bytes of `range` are new, with `padding_range` at their end.
-    fn replace_padding(&mut self, range: &Range<u64>, padding_range: Range<u64>) {
-        if !range.is_empty() {
-            self.padding_ranges.remove(range.clone());
-        }
-        if !padding_range.is_empty() {
-            self.padding_ranges.insert(padding_range);
-        }
-    }
+    padding: Padding,
 }
 
 /// Splits `length_bytes` at `offset` into the offset of each page, and the indexes in the page and in the bytes.
@@ -133,6 +118,17 @@ impl Client {
         (self.state.page_store.spill_directory).get_or_init(|| directory);
     }
 
+    /// Records that the kernel's page may have zeros or other bytes than the file in `range`, until its next
+    /// fill. Its write-backs then commit only stores of other values than zero there.
+    pub fn mark_padding(&self, inode: InodeId, range: Range<u64>) {
+        if let Some(inode) = self
+            .find_open_inode(inode)
+            .filter(|inode| inode.is_writable())
+        {
+            inode.mapped_pages.state.lock().padding.add_range(range);
+        }
+    }
+
     /// Waits until the write-backs of `inode` that have begun are buffered or refused.
     pub async fn wait_for_write_backs(&self, inode: InodeId) {
         if let Some(inode) = self.find_open_inode(inode) {
@@ -153,19 +149,13 @@ impl File {
         let (changes, range_bytes) = (&self.inode.mapped_pages.changes, range.end - range.start);
         loop {
             let next_id = changes.begin_fill(&range).await;
-            let mut data_version = self.get_cached_attributes().data_version;
-            let is_during_write = changes.has_cached_write_above(range.start);
+            let data_version = self.get_cached_attributes().data_version;
             let mut length_bytes = range_bytes.min(get_max_size().saturating_sub(range.start));
-            // An extension makes newer kernels zero the page above their size, which would count as stores.
+            // The kernel can zero a page above its size.
             if length_bytes == 0 || !self.inode.is_writable() {
                 length_bytes = length_bytes.max(self.clamp_to_known_size(range.start, range_bytes));
             }
             let buffers = self.read(range.start, length_bytes as usize).await?;
-            // Until that write returns, a write-back zeroes the page above the kernel's old size. The
-            // version 0 makes the next one merge.
-            if is_during_write && self.has_data_in_padding(&range, &buffers) {
-                data_version = 0;
-            }
             self.record_fill(&range, &buffers, data_version);
             if changes.finish_fill(&range, next_id) {
                 return Ok(buffers);
@@ -173,28 +163,15 @@ impl File {
         }
     }
 
-    /// Whether the `buffers` of a fill of `range` have other bytes than zeros in the padding of an earlier one.
-    fn has_data_in_padding(&self, range: &Range<u64>, buffers: &[Bytes]) -> bool {
-        let content = buffers.concat();
-        let get_index =
-            |offset: u64| (offset.saturating_sub(range.start) as usize).min(content.len());
-        let state = self.inode.mapped_pages.state.lock();
-        (state.padding_ranges.overlapping(range))
-            .flat_map(|padding| &content[get_index(padding.start)..get_index(padding.end)])
-            .any(|byte| *byte != 0)
-    }
-
     fn record_fill(&self, range: &Range<u64>, buffers: &[Bytes], data_version: u64) {
         if self.inode.is_writable() {
             let mut content = buffers.concat();
             let end_offset = range.start + content.len() as u64;
-            let padding_range = end_offset..end_offset.next_multiple_of(PAGE_BYTES as u64);
-            self.inode
-                .mapped_pages
-                .state
-                .lock()
-                .replace_padding(range, padding_range);
-            self.inode.mapped_pages.state.lock().written_end_offset = 0;
+            {
+                let padding = &mut self.inode.mapped_pages.state.lock().padding;
+                padding.remove_range(range.clone());
+                padding.add_range(end_offset..range.end);
+            }
             content.resize((range.end - range.start) as usize, 0);
             self.record_bases(range.start, &content, data_version);
         }
@@ -206,12 +183,7 @@ impl File {
             offset..offset + data.len() as u64,
             &self.inode.mapped_pages.state,
         );
-        {
-            let mut state = state.lock();
-            state.replace_padding(&range, 0..0);
-            state.written_end_offset = state.written_end_offset.max(range.end);
-            state.has_cached_writes = true;
-        }
+        state.lock().padding.remove_range(range.clone());
         let first_offset = offset.next_multiple_of(PAGE_BYTES as u64).min(range.end);
         let (pages, _) = data[(first_offset - offset) as usize..].as_chunks::<PAGE_BYTES>();
         let data_version = self.get_cached_attributes().data_version;
@@ -231,15 +203,6 @@ impl File {
                 bases.set_bases(page_offset, &copies, data_version);
             }
         }
-    }
-
-    /// Makes the write-backs of `range` merge until its next fill. The kernel has copied an append there,
-    /// which commits at a higher offset if another mount has extended the file.
-    pub fn record_cached_append(&self, range: &Range<u64>) {
-        let page_bytes = PAGE_BYTES as u64;
-        let pages = range.start - range.start % page_bytes..range.end.next_multiple_of(page_bytes);
-        let mut state = self.inode.mapped_pages.state.lock();
-        state.replace_padding(&pages, pages.clone());
     }
 
     /// Overwrites `output` with the bytes at `offset` of the latest fills or write-backs, where they are known.
@@ -285,9 +248,8 @@ impl File {
     pub fn finish_base_retirement(&self) {
         let state = &mut *self.inode.mapped_pages.state.lock();
         state.bases.finish_retirement();
-        state.padding_ranges = (std::mem::take(&mut state.padding_ranges).into_iter())
-            .filter(|range| state.bases.get_base(range.start).is_some())
-            .collect();
+        let has_base = |range: &Range<u64>| state.bases.get_base(range.start).is_some();
+        state.padding.retain_ranges(has_base);
     }
 
     /// Call it when the kernel's request for a change of `range` arrives.
@@ -347,27 +309,17 @@ impl File {
         // A cached write above the end of `pages` is not ordered with them, and may be in the base already.
         let _lock = inode.mapped_pages.base_lock.lock();
         let (_, last_part) = pages.as_chunks::<PAGE_BYTES>();
-        let written_end_offset = inode.mapped_pages.state.lock().written_end_offset;
         let page_offset = offset + (pages.len() - last_part.len()) as u64;
         if !last_part.is_empty()
-            && written_end_offset > offset + pages.len() as u64
             && let Some((mut page, _)) = self.read_base(page_offset)
         {
             page[..last_part.len()].copy_from_slice(last_part);
-            // The kernel has zeroed the page above its size for this write-back.
-            page[(written_end_offset - page_offset).min(PAGE_BYTES as u64) as usize..].fill(0);
             copies.pop();
             copies.extend(inode.client.state.page_store.copy_pages(&page));
         }
         // The kernel's pages gain no bytes of other mounts, so they keep their version.
         let mut state = inode.mapped_pages.state.lock();
         state.bases.set_bases(offset, &copies, data_version);
-        // Those zeros may hide other mounts' bytes. Beside a cached write, a merge could have a wrong base.
-        if !state.has_cached_writes {
-            let end_offset = offset + pages.len() as u64;
-            let padding_range = end_offset..end_offset.next_multiple_of(PAGE_BYTES as u64);
-            state.replace_padding(&padding_range, padding_range.clone());
-        }
     }
 
     fn record_bases(&self, offset: u64, pages: &[u8], data_version: u64) {
@@ -376,7 +328,8 @@ impl File {
         state.bases.set_bases(offset, &copies, data_version);
     }
 
-    /// Returns the parts of `pages` that no write in progress replaces, and a version that all include.
+    /// Returns the parts of `pages` that are no padding and that no write in progress replaces, and a version
+    /// that all include. Zeros that may be either padding or stores count as dropped.
     fn list_parts(
         &self,
         write_back: &RangeChange,
@@ -389,6 +342,7 @@ impl File {
         let cached_writes = write_back.list_unfilled_data();
         let state = self.inode.mapped_pages.state.lock();
         let (mut parts, mut data_version) = (Vec::new(), u64::MAX);
+        let mut ambiguous_ranges = Vec::new();
         for ((offset, _, indexes), content) in split_into_pages(offset, pages.len()).zip(copies) {
             let (base, base_version) = state.bases.get_base(offset).unzip();
             data_version = data_version.min(base_version.unwrap_or(0));
@@ -413,14 +367,19 @@ impl File {
                     omitted_ranges.insert(part.range);
                 }
             }
+            let read_base = || base.as_ref().and_then(PageCopy::read_page);
+            let comparison = state.padding.compare_page(offset, page, read_base);
+            ambiguous_ranges.extend(comparison.ambiguous_range);
+            omitted_ranges.extend(comparison.omitted_ranges);
             parts.extend(omitted_ranges.gaps(&range).map(create_part));
         }
-        // A kernel that has missed a truncation writes padding, which this mount's appends may have
-        // replaced. The version 0 makes the commit merge it.
-        match (state.padding_ranges).overlaps(&(offset..offset + pages.len() as u64)) {
-            true => (parts, 0),
-            false => (parts, data_version.max(state.page_version)),
+        let data_version = data_version.max(state.page_version);
+        drop(state);
+        for range in ambiguous_ranges {
+            tracing::error!(inode = %self.inode.id, ?range, "dropping zeros in a mapped page that the kernel may have produced");
+            self.record_dropped_range(range, FileError::WriteConflict.into());
         }
+        (parts, data_version)
     }
 }
 

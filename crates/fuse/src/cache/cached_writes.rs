@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::RequestId;
@@ -15,6 +15,9 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shinglefs_client::{ChangeKind, PAGE_BYTES};
 
+use crate::cache::pages::round_to_pages;
+use crate::cache::size::{POLL_INTERVAL, SIZE_CHANGE_TIMEOUT};
+use crate::context::callers::Caller;
 use crate::convert::RequestResult;
 use crate::kernel::loopback::LoopbackFile;
 use crate::requests::open_file::OpenFile;
@@ -152,16 +155,18 @@ async fn wait_for_append(open: &OpenFile, end_offset: u64) {
 pub struct CachedWrite<'a> {
     open: &'a Arc<OpenFile>,
     range: Range<u64>,
+    thread: Option<Caller>,
     refilled_range: Option<Range<u64>>,
 }
 
 impl<'a> CachedWrite<'a> {
-    pub fn new(open: &'a Arc<OpenFile>, range: Range<u64>) -> Self {
+    pub fn new(open: &'a Arc<OpenFile>, range: Range<u64>, thread: Option<Caller>) -> Self {
         open.cache.state.lock().add_pages(range.end);
         let refilled_range = open.cache.racing_requests.find_refilled_range(&range);
         Self {
             open,
             range,
+            thread,
             refilled_range,
         }
     }
@@ -189,7 +194,9 @@ impl<'a> CachedWrite<'a> {
             (self.open.file).record_cached_write(range.start, &data[self.get_indexes(&range)]);
         }
         if is_append {
-            self.open.file.record_cached_append(&self.range);
+            // It commits at a higher offset if another mount has extended the file.
+            let cache = &self.open.cache;
+            cache.client.mark_padding(cache.inode, self.range.clone());
         }
         self.open.retire_page_bases();
     }
@@ -214,19 +221,23 @@ impl<'a> CachedWrite<'a> {
     /// Call it once reads return the new bytes.
     pub async fn finish_write(&self, is_append: bool) {
         let cache = &self.open.cache;
-        if let Some(refilled_range) = self.refilled_range.clone() {
-            self.drop_unlocked_pages(refilled_range).await;
+        let Range { start, end } = self.range;
+        // Another mount may have written in the gap below the write, and at the kernel's offset for an append.
+        let padding_range =
+            (cache.state.lock()).take_exposed_padding(if is_append { end } else { start });
+        // A page with only a part of the write is unreadable, unless it was filled and so is padded.
+        let page_bytes = rustix::param::page_size() as u64;
+        let copied_range = start.next_multiple_of(page_bytes)..end - end % page_bytes;
+        let ranges = [
+            self.refilled_range.clone(),
+            padding_range.clone(),
+            is_append.then_some(copied_range),
+        ];
+        for range in RangeSet::from_iter(ranges.iter().flatten().filter_map(round_to_pages)) {
+            self.drop_unlocked_pages(range).await;
         }
-        // Another mount may have written at the kernel's size.
-        if is_append {
-            // A wait would usually meet a locked page.
-            cache.start_invalidation(self.range.clone());
-        } else {
-            let padding_range = cache.state.lock().take_exposed_padding(self.range.start);
-            if let Some(padding_range) = padding_range {
-                self.drop_unlocked_pages(padding_range).await;
-                cache.wait_for_readers(self.range.end).await;
-            }
+        if padding_range.is_some() {
+            cache.wait_for_readers(end, self.thread).await;
         }
         cache
             .state
@@ -268,12 +279,29 @@ impl<'a> CachedWrite<'a> {
         self.drop_unlocked_pages(self.range.clone()).await;
     }
 
+    /// The writer keeps its last page locked until the reply if that page is unreadable, which the request
+    /// does not show. So this also returns once the invalidation sleeps for a page that no other request has.
     async fn drop_unlocked_pages(&self, range: Range<u64>) {
-        let _ = tokio::time::timeout(
-            LOCKED_PAGE_TIMEOUT,
-            self.open.cache.start_invalidation(range),
-        )
-        .await;
+        let (cache, thread) = (&self.open.cache, Arc::new(OnceLock::new()));
+        let mut invalidation = tokio::spawn({
+            let (cache, thread) = (cache.clone(), thread.clone());
+            let record_thread = move || _ = thread.set(Caller::from_current_thread());
+            async move { cache.drop_pages_with_hook(range, record_thread).await }
+        });
+        let is_only_request = || cache.racing_requests.locked_ranges.list_values().len() <= 1;
+        let is_blocked = || {
+            let thread = thread.get().copied().flatten();
+            is_only_request() && thread.is_some_and(Caller::is_waiting_for_page)
+        };
+        let start_time = Instant::now();
+        while (tokio::time::timeout(POLL_INTERVAL, &mut invalidation).await).is_err() {
+            // The barrier delivers a write-back or a fill that the kernel has queued.
+            if start_time.elapsed() > SIZE_CHANGE_TIMEOUT
+                || is_blocked() && cache.kernel.wait_for_requests().await.is_ok() && is_blocked()
+            {
+                return;
+            }
+        }
     }
 }
 

@@ -3,6 +3,8 @@
 pub(crate) mod cached_writes;
 pub(crate) mod pages;
 pub(crate) mod size;
+pub(crate) mod stable_size;
 pub(crate) mod state;
 pub(crate) mod unconfirmed_pages;
 pub(crate) mod write_back;
+pub(crate) mod zeroing;

@@ -203,14 +203,24 @@ impl PageCache {
 
     /// Drops the pages that overlap `range`, and waits until their stores are in the write buffer.
     pub async fn drop_pages(&self, range: Range<u64>) -> RequestResult<()> {
+        self.drop_pages_with_hook(range, || ()).await
+    }
+
+    /// Does the same, and calls `hook` on the thread that then enters the kernel.
+    pub async fn drop_pages_with_hook(
+        &self, range: Range<u64>, hook: impl FnOnce() + Send + 'static,
+    ) -> RequestResult<()> {
         let Some(invalidation) = self.state.lock().begin_invalidation(range.clone()) else {
             return Ok(());
         };
         let _invalidation = self.racing_requests.record_invalidation(range);
         let (kernel, node) = (self.kernel.clone(), INodeNo(self.inode.0));
         let length_bytes = invalidation.length_bytes.unwrap_or(0);
-        run_kernel_call(move || kernel.invalidate_pages(node, invalidation.offset, length_bytes))
-            .await?;
+        run_kernel_call(move || {
+            hook();
+            kernel.invalidate_pages(node, invalidation.offset, length_bytes)
+        })
+        .await?;
         self.wait_for_write_backs().await?;
         self.state.lock().finish_invalidation(invalidation);
         Ok(())

@@ -23,6 +23,7 @@ use tokio_util::task::TaskTracker;
 use crate::cache::cached_writes::LOCKED_PAGE_TIMEOUT;
 use crate::cache::pages::PageCache;
 use crate::cache::state::SizeReply;
+use crate::cache::zeroing::{Growth, PendingZeroings};
 use crate::context::callers::Caller;
 use crate::convert::RequestResult;
 use crate::kernel::loopback::LoopbackFile;
@@ -30,23 +31,27 @@ use crate::kernel::notify::run_kernel_call;
 use crate::requests::pending::PendingRequests;
 
 /// A preempted thread continues after a few scheduler ticks.
-const PREEMPTION_DELAY: Duration = Duration::from_millis(15);
+pub const PREEMPTION_DELAY: Duration = Duration::from_millis(15);
 /// A reader takes its page within this time after the fill, also on an overloaded host.
 const MAX_WAKE_UP_DELAY: Duration = Duration::from_secs(1);
 /// Bounds each wait for another change of the size. That call has usually made its change by then, and
 /// waits for a lock that the kernel holds for the waiting request.
-const SIZE_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const SIZE_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the wait of a request without the inode's lock for a reply that could discard stores.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A request can be on its way to the mount during fewer polls.
 const DEADLOCK_POLL_COUNT: u32 = 5;
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Whether the kernel holds the inode's lock for the caller of a request.
 #[derive(Clone, Copy)]
 pub enum InodeLock {
     NotHeld,
     MayBeHeld,
+    /// A `GETATTR` with a handle comes from `SEEK_END` or from a read.
+    HeldIfSeeking(Caller),
+    /// By that caller or by the mount.
+    Held,
 }
 
 /// The mount's own changes of the size that are in progress.
@@ -60,6 +65,7 @@ pub struct SizeChanges {
     pub truncating_thread: parking_lot::Mutex<Option<Caller>>,
     /// The fills that wait for a lowering, with their pages locked.
     pub waiting_fills: TaskTracker,
+    pub zeroings: PendingZeroings,
     /// Held from the query of a lowering's target until the kernel has that size.
     lowering_lock: tokio::sync::Mutex<()>,
 }
@@ -76,6 +82,7 @@ impl Default for SizeChanges {
             threads: PendingRequests::default(),
             truncating_thread: Default::default(),
             waiting_fills: TaskTracker::new(),
+            zeroings: PendingZeroings::default(),
             lowering_lock: Default::default(),
         }
     }
@@ -110,6 +117,7 @@ impl PageCache {
     pub async fn prepare_report(
         self: &Arc<Self>, attributes: &mut Attributes, request_time: Instant, inode_lock: InodeLock,
     ) -> RequestResult<()> {
+        let growth = (self.begin_growth(attributes, request_time, inode_lock)).await;
         let is_shortened = {
             let mut state = self.state.lock();
             state.record_report(attributes.size_bytes, attributes.data_version, request_time);
@@ -123,7 +131,20 @@ impl PageCache {
         if is_shortened {
             self.truncate_pages().await?;
         }
-        self.raise_size(attributes, request_time, inode_lock).await
+        self.raise_admitted_size(attributes, request_time, growth)
+            .await
+    }
+
+    /// Gives the kernel the size that the file has with the appends of this mount. None is in progress meanwhile.
+    pub async fn synchronize_size(self: &Arc<Self>) -> RequestResult<()> {
+        let is_mappable = self.state.lock().is_mappable();
+        let (_lock, inode_lock) = match is_mappable {
+            true => self.lock_inode(InodeLock::NotHeld).await,
+            false => (None, InodeLock::NotHeld),
+        };
+        let request_time = Instant::now();
+        let attributes = self.client.get_attributes(self.inode).await?;
+        self.raise_size(&attributes, request_time, inode_lock).await
     }
 
     /// Call it before [`Self::prepare_report`] for a reply that the kernel applies unconditionally.
@@ -141,6 +162,14 @@ impl PageCache {
     pub async fn raise_size(
         self: &Arc<Self>, attributes: &Attributes, request_time: Instant, inode_lock: InodeLock,
     ) -> RequestResult<()> {
+        let growth = (self.begin_growth(attributes, request_time, inode_lock)).await;
+        self.raise_admitted_size(attributes, request_time, growth)
+            .await
+    }
+
+    async fn raise_admitted_size(
+        self: &Arc<Self>, attributes: &Attributes, request_time: Instant, growth: Growth,
+    ) -> RequestResult<()> {
         let Attributes {
             size_bytes,
             data_version,
@@ -151,25 +180,24 @@ impl PageCache {
             .lock()
             .begin_raise(size_bytes, data_version, request_time);
         let Some(padding_offset) = padding_offset else {
+            growth.finish_growth();
             return Ok(());
         };
         // After it has extended the size, a caller discards the pages of the new range.
-        let (max_size_bytes, reply_timeout) = match inode_lock {
+        let (max_size_bytes, reply_timeout) = match growth.inode_lock {
             InodeLock::NotHeld => (size_bytes, REPLY_TIMEOUT),
-            InodeLock::MayBeHeld => (size_bytes - 1, PREEMPTION_DELAY),
+            _ => (size_bytes - 1, PREEMPTION_DELAY),
         };
         let is_conflicting =
             |reply: &SizeReply| !reply.is_write && reply.size_bytes <= max_size_bytes;
-        if self.state.lock().may_use_pages() {
+        if !matches!(growth.inode_lock, InodeLock::Held) && self.state.lock().may_use_pages() {
             self.wait_for_reply(reply_timeout, is_conflicting).await;
             // That reply may have fetched a newer size meanwhile. Every later one has at least this size.
             let is_smaller = |reply: &SizeReply| !reply.is_write && reply.size_bytes < size_bytes;
             self.wait_for_reply(reply_timeout, is_smaller).await;
         }
-        let range = padding_offset..size_bytes;
-        let fill_count = self.state.lock().get_fill_count();
-        self.drop_padding(range.clone()).await?;
-        self.wait_for_readers(size_bytes).await;
+        self.drop_padding(padding_offset..size_bytes).await?;
+        self.wait_for_readers(size_bytes, None).await;
         let (cache, token) = (self.clone(), self.size_changes.raises.token());
         run_kernel_call(move || {
             let (_token, node) = (token, INodeNo(cache.inode.0));
@@ -186,19 +214,12 @@ impl PageCache {
             Ok(())
         })
         .await?;
-        // An extension may have zeroed a page that was filled meanwhile.
-        if self.may_have_stores() && self.state.lock().get_fill_count() != fill_count {
-            // A write that has read the old size holds the inode's lock until it has zeroed the page.
-            let cache = self.clone();
-            let lock_wait = tokio::spawn(async move { cache.wait_for_inode_lock().await });
-            let _ = timeout(reply_timeout.min(LOCKED_PAGE_TIMEOUT), lock_wait).await;
-            self.drop_pages(range.clone()).await?;
-        }
+        growth.finish_growth();
         Ok(())
     }
 
-    /// Raises the size to `size_bytes` before the reply to a truncation or `fallocate`. After that
-    /// reply, newer kernels zero the page above their size, which a fill may have given data.
+    /// Raises the size to the admitted `size_bytes`, unless a truncation has lowered that. No padded page
+    /// may be cached. After its reply, an extension then finds no range to zero.
     pub async fn prepare_extension(self: &Arc<Self>, size_bytes: u64) -> RequestResult<()> {
         let is_mappable = self.state.lock().is_mappable();
         if !is_mappable || size_bytes <= self.state.lock().get_min_size() {
@@ -207,9 +228,11 @@ impl PageCache {
         let (cache, token) = (self.clone(), self.size_changes.raises.token());
         run_kernel_call(move || {
             let (_token, _thread) = (token, cache.size_changes.add_current_thread());
-            (cache.kernel)
-                .raise_size(INodeNo(cache.inode.0), size_bytes)
-                .map(drop)
+            let admitted_bytes = cache.state.lock().stable_size.get_admitted_size();
+            if size_bytes <= admitted_bytes {
+                (cache.kernel).raise_size(INodeNo(cache.inode.0), size_bytes)?;
+            }
+            Ok(())
         })
         .await
     }
@@ -243,7 +266,8 @@ impl PageCache {
         self.wait_for_unblocked_changes(&self.size_changes.raises)
             .await;
         self.drop_truncated_page(target.size_bytes).await;
-        let result = timeout(3 * SIZE_CHANGE_TIMEOUT, self.send_lowering_target(&file)).await;
+        let lowering = self.send_lowering_target(&file, target.size_bytes);
+        let result = timeout(3 * SIZE_CHANGE_TIMEOUT, lowering).await;
         let is_lowered = matches!(result, Ok(Ok(())));
         if !is_lowered {
             tracing::warn!(?result, "cannot lower the kernel's size of {}", self.inode);
@@ -273,16 +297,21 @@ impl PageCache {
 
     /// Call it before the reply to a truncation, which no raise to an older size may follow.
     pub async fn record_truncation(self: &Arc<Self>, attributes: &Attributes) {
-        let (padding_offset, reported_bytes) = {
-            let state = self.state.lock();
-            (state.get_padding_offset(), state.get_max_reported_size())
+        let size_bytes = attributes.size_bytes;
+        let (old_size_bytes, has_padded_page) = {
+            let mut state = self.state.lock();
+            let old_size_bytes = state.stable_size.get_admitted_size();
+            let has_padded_page = state.has_padded_page();
+            state.record_truncation(size_bytes, attributes.data_version);
+            (old_size_bytes, has_padded_page)
         };
-        (self.state.lock()).record_truncation(attributes.size_bytes, attributes.data_version);
-        self.drop_truncated_page(attributes.size_bytes).await;
-        // The kernel drops its pages only if the reply changes its size.
-        if padding_offset < reported_bytes && reported_bytes < attributes.size_bytes {
-            // It sets the size first, and may then wait for a page whose write-back is suspended.
-            let _ = timeout(LOCKED_PAGE_TIMEOUT, self.prepare_extension(reported_bytes)).await;
+        self.drop_truncated_page(size_bytes).await;
+        // A dirty page cannot be dropped before the reply. The kernel drops it if that changes its size.
+        if size_bytes > old_size_bytes {
+            let raise = timeout(LOCKED_PAGE_TIMEOUT, self.prepare_extension(size_bytes));
+            if has_padded_page || !matches!(raise.await, Ok(Ok(()))) {
+                self.expect_zeroing(old_size_bytes..size_bytes);
+            }
         }
         self.racing_requests.record_reply();
         self.wait_for_unblocked_changes(&self.size_changes.raises)
@@ -328,7 +357,7 @@ impl PageCache {
             };
             self.drop_padding(affected_range).await?;
             let _lock = self.size_changes.lowering_lock.lock().await;
-            self.wait_for_readers(range.end).await;
+            self.wait_for_readers(range.end, None).await;
             // An append restores the size with which it began. After a lowering, a page may be padded again.
             let mut state = self.state.lock();
             if state.get_max_size() >= range.end {
@@ -343,6 +372,8 @@ impl PageCache {
     async fn drop_truncated_page(self: &Arc<Self>, size_bytes: u64) {
         let is_aligned = size_bytes.is_multiple_of(rustix::param::page_size() as u64);
         if !is_aligned && size_bytes < self.state.lock().get_max_size() {
+            let page_end_offset = size_bytes.next_multiple_of(rustix::param::page_size() as u64);
+            (self.client).mark_padding(self.inode, size_bytes..page_end_offset);
             let mut invalidation = self.start_invalidation(size_bytes..size_bytes + 1);
             let deadline = Instant::now() + SIZE_CHANGE_TIMEOUT;
             while timeout(PREEMPTION_DELAY, &mut invalidation).await.is_err()
@@ -360,9 +391,9 @@ impl PageCache {
     }
 
     /// A read takes its page before it loads the size. So before that rises to `size_bytes`, one that
-    /// has just received the padded page gets time to finish.
-    pub async fn wait_for_readers(&self, size_bytes: u64) {
-        let padding_time = self.state.lock().find_padding_time(size_bytes);
+    /// has just received the padded page gets time to finish. The calling `thread` has finished its own.
+    pub async fn wait_for_readers(&self, size_bytes: u64, thread: Option<Caller>) {
+        let padding_time = self.state.lock().find_padding_time(size_bytes, thread);
         if padding_time.is_some_and(|time| time.elapsed() < MAX_WAKE_UP_DELAY) {
             sleep(PREEMPTION_DELAY).await;
             self.state
@@ -373,7 +404,9 @@ impl PageCache {
     }
 
     /// Repeats the lowering until the kernel has its target.
-    async fn send_lowering_target(&self, file: &LoopbackFile) -> RequestResult<()> {
+    async fn send_lowering_target(
+        &self, file: &LoopbackFile, target_bytes: u64,
+    ) -> RequestResult<()> {
         // This also caches the file's path, whose first lookup would block all others.
         let size_bytes = file.get_size().await?;
         if self.state.lock().confirm_lowering(size_bytes) {
@@ -382,8 +415,9 @@ impl PageCache {
         let start_attempt = || {
             let (file, invalidation) =
                 (file.clone(), self.racing_requests.record_invalidation(0..0));
+            let zeroing = (self.size_changes.zeroings).add_zeroing(target_bytes..u64::MAX, false);
             self.size_changes.lowerings.spawn(async move {
-                let _invalidation = invalidation;
+                let (_invalidation, _zeroing) = (invalidation, zeroing);
                 file.lower_size().await
             })
         };
@@ -405,7 +439,7 @@ impl PageCache {
         }
     }
 
-    async fn wait_for_inode_lock(self: &Arc<Self>) {
+    pub async fn wait_for_inode_lock(self: &Arc<Self>) {
         if let Some(file) = LoopbackFile::find(self).await {
             file.wait_for_inode_lock().await;
         }

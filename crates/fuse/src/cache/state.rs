@@ -7,6 +7,8 @@ use shinglefs_client::Fingerprint;
 use shinglefs_protocol::file::Attributes;
 
 use crate::cache::pages::round_to_pages;
+use crate::cache::stable_size::StableSize;
+use crate::context::callers::Caller;
 use crate::requests::expected::ExpectedRequests;
 
 /// An `ftruncate` can wait for the inode's lock after its query of the file's capabilities.
@@ -68,6 +70,11 @@ pub struct CacheState {
     padding_end_offset: u64,
     /// When the latest fill of a padded page through a cached handle ended.
     pub padding_time: Option<Instant>,
+    /// The thread of all such fills since `padding_time` was last cleared, if there is only one.
+    padding_thread: Option<Caller>,
+    pub stable_size: StableSize,
+    /// It rises with each append, once that is buffered.
+    pub append_count: u64,
     /// No append that has not arrived yet starts below this offset, whatever raises have followed.
     min_append_offset: u64,
     /// The kernel's size is at least this.
@@ -115,6 +122,7 @@ impl CacheState {
     pub fn new(size_bytes: u64, data_version: u64) -> Self {
         Self {
             padding_offset: size_bytes,
+            stable_size: StableSize::new(size_bytes),
             min_size_bytes: size_bytes,
             max_size_bytes: size_bytes,
             reported_sizes: [size_bytes; 4],
@@ -165,10 +173,6 @@ impl CacheState {
         self.max_size_bytes
     }
 
-    pub fn get_fill_count(&self) -> u64 {
-        self.fill_count
-    }
-
     pub fn get_min_size(&self) -> u64 {
         self.min_size_bytes
     }
@@ -177,33 +181,55 @@ impl CacheState {
         self.padding_offset
     }
 
-    /// Returns the largest recent size that a reply or a raise has had since the latest truncation.
-    pub fn get_max_reported_size(&self) -> u64 {
-        self.reported_sizes
-            .into_iter()
-            .fold(0, u64::max)
-            .min(self.max_size_bytes)
+    /// Returns a size that the kernel has already, and below which it zeroes no page.
+    pub fn get_confirmed_size(&self) -> u64 {
+        let size_bytes = self.stable_size.get_confirmed_size();
+        (size_bytes.max(self.min_size_bytes)).min(self.stable_size.get_admitted_size())
+    }
+
+    /// Returns the range by which the size in `attributes` exceeds the admitted one.
+    pub fn find_growth(
+        &self, attributes: &Attributes, request_time: Instant,
+    ) -> Option<Range<u64>> {
+        let range = self.stable_size.get_admitted_size()..attributes.size_bytes;
+        let is_outdated = self.is_outdated(range.end, attributes.data_version, request_time);
+        (!range.is_empty() && !is_outdated).then_some(range)
+    }
+
+    pub fn has_padded_page(&self) -> bool {
+        self.padding_offset < self.padding_end_offset
     }
 
     pub fn get_max_size(&self) -> u64 {
         self.max_size_bytes
     }
 
+    /// Records that a page is cached without the file's bytes in `range`, or may lose them.
+    pub fn record_padding(&mut self, range: Range<u64>) {
+        self.limit_size(range.start);
+        self.padding_end_offset = self.padding_end_offset.max(range.end);
+    }
+
     /// Returns whether the padding after `end_offset` is beyond the kernel's size.
-    pub fn record_short_fill(&mut self, end_offset: u64, is_cached_handle: bool) -> bool {
-        self.limit_size(end_offset);
+    pub fn record_short_fill(&mut self, end_offset: u64) -> bool {
         let page_end_offset = end_offset.next_multiple_of(rustix::param::page_size() as u64);
-        self.padding_end_offset = self.padding_end_offset.max(page_end_offset);
-        if is_cached_handle {
-            self.padding_time = Some(Instant::now());
-        }
+        self.record_padding(end_offset..page_end_offset);
         end_offset >= self.max_size_bytes
     }
 
-    /// Returns when a cached read last received padding, if `size_bytes` would turn any into data.
-    pub fn find_padding_time(&self, size_bytes: u64) -> Option<Instant> {
+    /// Records that `thread` may be about to read from a padded page.
+    pub fn record_padding_reader(&mut self, thread: Option<Caller>) {
+        let is_only_reader = self.padding_time.is_none() || self.padding_thread == thread;
+        self.padding_thread = thread.filter(|_| is_only_reader);
+        self.padding_time = Some(Instant::now());
+    }
+
+    /// Returns when a cached read of another thread than `thread` last received padding, if `size_bytes`
+    /// would turn any into data.
+    pub fn find_padding_time(&self, size_bytes: u64, thread: Option<Caller>) -> Option<Instant> {
+        let has_other_reader = thread.is_none() || thread != self.padding_thread;
         self.padding_time
-            .filter(|_| size_bytes > self.padding_offset)
+            .filter(|_| has_other_reader && size_bytes > self.padding_offset)
     }
 
     /// Records that the kernel may set its size to `size_bytes`.
@@ -378,6 +404,9 @@ impl CacheState {
         {
             self.raise_size_version(size_bytes, data_version);
         }
+        if !self.is_outdated(size_bytes, data_version, request_time) {
+            self.stable_size.record_report(size_bytes, request_time);
+        }
         self.limit_size(size_bytes);
         self.add_reported_size(size_bytes, data_version);
     }
@@ -419,6 +448,8 @@ impl CacheState {
             self.padding_end_offset = 0;
         }
         self.record_size(size_bytes);
+        self.stable_size.limit_size(size_bytes);
+        self.stable_size.admit_size(size_bytes);
         (self.padding_offset, self.written_size_bytes) = (size_bytes, size_bytes);
         self.reported_sizes = [size_bytes; 4];
         self.lowered_size_bytes = None;
@@ -448,6 +479,8 @@ impl CacheState {
     /// Records that the kernel raises its size to `end_offset` after a write.
     pub fn record_write_end(&mut self, end_offset: u64, is_append: bool) {
         self.raise_max_size(end_offset);
+        self.stable_size.admit_size(end_offset);
+        self.append_count += u64::from(is_append);
         if is_append || end_offset > self.padding_offset.min(self.written_size_bytes) {
             self.written_size_bytes = end_offset;
         }

@@ -13,11 +13,13 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use fuser::{
-    FileAttr, FileHandle, FileType, FopenFlags, INodeNo, ReplyAttr, ReplyEntry, ReplyOpen, Request,
+    Errno, FileAttr, FileHandle, FileType, FopenFlags, INodeNo, ReplyAttr, ReplyEmpty, ReplyEntry,
+    ReplyOpen, Request,
 };
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
+use tokio::sync::mpsc;
 
 use crate::cache::pages::PageCache;
 use crate::convert::{RequestResult, to_file_attr};
@@ -53,6 +55,19 @@ pub struct LoopbackCall {
     is_lowering: bool,
     /// If set, it determines the replies, except for those about the directory of this module.
     pub node_call: Option<NodeCall>,
+    /// Receives the reply to a `REMOVEXATTR`.
+    lock_sender: Option<mpsc::UnboundedSender<HeldInodeLock>>,
+}
+
+/// An unanswered request of the mount itself, for which the kernel holds the inode's lock.
+pub struct HeldInodeLock(Option<ReplyEmpty>);
+
+impl Drop for HeldInodeLock {
+    fn drop(&mut self) {
+        if let Some(reply) = self.0.take() {
+            reply.error(Errno::ENODATA);
+        }
+    }
 }
 
 impl From<NodeCall> for LoopbackCall {
@@ -195,6 +210,14 @@ impl LoopbackCall {
         reply.opened(FileHandle(0), flags);
     }
 
+    pub fn answer_removexattr(&self, reply: ReplyEmpty) {
+        let lock = HeldInodeLock(Some(reply));
+        if let Some(sender) = &self.lock_sender {
+            // Without a receiver, this releases the lock.
+            let _ = sender.send(lock);
+        }
+    }
+
     fn get_attributes(&self, is_child: bool) -> (Duration, FileAttr) {
         let Some(cache) = self.cache.as_ref().filter(|_| is_child) else {
             let attributes = match is_child {
@@ -246,7 +269,7 @@ impl LoopbackFile {
         let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
             | libc::SYNC_FILE_RANGE_WRITE
             | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-        self.run_call(false, move |path| {
+        self.run_call(LoopbackCall::default(), move |path| {
             let (file, offset) = (std::fs::File::open(path)?, range.start as i64);
             // SAFETY: the descriptor is open, and the call takes no pointer.
             let result =
@@ -258,12 +281,14 @@ impl LoopbackFile {
 
     /// Returns the size that the kernel has.
     pub async fn get_size(&self) -> RequestResult<u64> {
-        self.run_call(false, read_cached_size).await
+        self.run_call(LoopbackCall::default(), read_cached_size)
+            .await
     }
 
     /// Returns the link count that the kernel has.
     pub async fn get_link_count(&self) -> RequestResult<u32> {
-        self.run_call(false, read_cached_link_count).await
+        self.run_call(LoopbackCall::default(), read_cached_link_count)
+            .await
     }
 
     /// Sends the kernel the target of the lowering in progress, and returns its size after that. If the
@@ -274,27 +299,43 @@ impl LoopbackFile {
             let _thread = cache.size_changes.add_current_thread();
             read_cached_size(path)
         };
-        self.run_call(true, look_up).await
+        let call = LoopbackCall {
+            is_lowering: true,
+            ..LoopbackCall::default()
+        };
+        self.run_call(call, look_up).await
     }
 
     /// Waits until the call that holds the inode's lock has released it.
     pub async fn wait_for_inode_lock(&self) {
+        self.remove_marker(LoopbackCall::default()).await;
+    }
+
+    /// Takes the inode's lock, which excludes writes, truncations, `fallocate`, `fsync` and `close`.
+    pub async fn lock_inode(&self) -> Option<HeldInodeLock> {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let call = LoopbackCall {
+            lock_sender: Some(sender),
+            ..LoopbackCall::default()
+        };
+        let file = self.clone();
+        tokio::spawn(async move { file.remove_marker(call).await });
+        receiver.recv().await
+    }
+
+    async fn remove_marker(&self, call: LoopbackCall) {
         let remove_marker = |path: &Path| Ok(rustix::fs::removexattr(path, MARKER_NAME)?);
         // It always fails, after it has taken the lock.
-        let _ = self.run_call(false, remove_marker).await;
+        let _ = self.run_call(call, remove_marker).await;
     }
 
     async fn run_call<T: Send + 'static>(
-        &self, is_lowering: bool, function: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+        &self, call: LoopbackCall, function: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> RequestResult<T> {
         self.0.state.lock().has_loopback_name = true;
         let (kernel, cache) = (self.0.kernel.clone(), Some(self.0.clone()));
         let path = kernel.loopback.get_file_path(INodeNo(self.0.inode.0));
-        let call = Some(LoopbackCall {
-            cache,
-            is_lowering,
-            node_call: None,
-        });
+        let call = Some(LoopbackCall { cache, ..call });
         run_kernel_call(move || kernel.loopback.run_call(call, &path, function)).await
     }
 }

@@ -294,12 +294,16 @@ impl Filesystem for FuseFilesystem {
         let is_removed = nodes.directories.read().is_removed(node);
         // A request with a handle precedes no permission check.
         let thread_id = (call.is_none() && handle.is_none()).then(|| request.pid());
+        let inode_lock = match handle {
+            Some(_) => {
+                Caller::from_request(request).map_or(InodeLock::MayBeHeld, InodeLock::HeldIfSeeking)
+            }
+            None => InodeLock::NotHeld,
+        };
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Stat),
             |services| {
-                // `SEEK_END` sends a handle, and `stat` does not.
-                let inode_lock = handle.map_or(InodeLock::NotHeld, |_| InodeLock::MayBeHeld);
                 let thread = thread_id.and_then(Caller::from_thread_id);
                 let mut attributes = tokio::select! {
                     biased;
@@ -612,7 +616,7 @@ impl Filesystem for FuseFilesystem {
                 Some(_) =>
                     open.read_directly(range, services.kernel.features, thread)
                         .await?,
-                None => open.fill_pages(range).await?,
+                None => open.fill_pages(range, thread).await?,
             },
             send_buffers,
             |buffers: &Vec<Bytes>| buffers.iter().map(|buffer| buffer.len() as u64).sum()
@@ -835,6 +839,9 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        if let Some(call) = self.get_services().kernel.loopback.find_call(request) {
+            return call.answer_removexattr(reply);
+        }
         self.change_xattr(request, node, name, None, XattrFlags::XATTR_REPLACE, reply);
     }
 

@@ -61,7 +61,8 @@ pub async fn set_lock(
         open.cache.collect_stores(WHOLE_FILE).await?;
         open.cache.wait_for_suspended_write_backs().await?;
     }
-    let had_buffered_appends = file.has_buffered_appends();
+    let get_append_count = || open.cache.state.lock().append_count;
+    let (append_count, had_buffered_appends) = (get_append_count(), file.has_buffered_appends());
     let request = match interrupt {
         Some(interrupt) => match file
             .change_lock(lock, LockWait::Queued, interrupt.map(drop))
@@ -74,11 +75,12 @@ pub async fn set_lock(
         None => try_lock(file, lock, lock.is_flock || !is_holder).await?,
     };
     if let Some(request) = request {
-        // The size in the lock's reply may lack those appends. The query commits them.
-        if had_buffered_appends || file.has_buffered_appends() {
-            Box::pin(open.cache.client.get_attributes(open.cache.inode)).await?;
-        }
         open.revalidate_cache().await?;
+        // The size in the lock's reply may lack an append that was uncommitted at any time since the request.
+        if had_buffered_appends || file.has_buffered_appends() || get_append_count() != append_count
+        {
+            Box::pin(open.cache.synchronize_size()).await?;
+        }
         request.keep_lock();
     }
     Ok(())

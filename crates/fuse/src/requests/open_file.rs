@@ -120,7 +120,9 @@ impl OpenFile {
     }
 
     /// Reads into the kernel's page cache.
-    pub async fn fill_pages(self: &Arc<Self>, range: Range<u64>) -> RequestResult<Vec<Bytes>> {
+    pub async fn fill_pages(
+        self: &Arc<Self>, range: Range<u64>, thread: Option<Caller>,
+    ) -> RequestResult<Vec<Bytes>> {
         self.cache.racing_requests.record_fill(range.clone());
         let _request = self
             .cache
@@ -128,7 +130,17 @@ impl OpenFile {
             .locked_ranges
             .add_request(range.clone());
         self.cache.state.lock().may_be_mapped |= self.mode.is_mappable;
-        let (_fill, mut may_lower_size) = (self.fills.token(), true);
+        let _fill = self.fills.token();
+        let buffers = self.read_pages(range.clone(), thread).await?;
+        self.cache.protect_fill(&range, &buffers).await;
+        Ok(buffers)
+    }
+
+    /// A short result ends at or above the kernel's size, if that can be lowered.
+    async fn read_pages(
+        self: &Arc<Self>, range: Range<u64>, thread: Option<Caller>,
+    ) -> RequestResult<Vec<Bytes>> {
+        let mut may_lower_size = true;
         loop {
             let size_bytes = self.cache.state.lock().add_pages(range.end);
             let get_max_size = || self.cache.state.lock().get_max_size();
@@ -138,8 +150,13 @@ impl OpenFile {
             if end_offset == range.end {
                 return Ok(buffers);
             }
-            let is_padding_hidden =
-                (self.cache.state.lock()).record_short_fill(end_offset, self.mode.is_cached);
+            let is_padding_hidden = {
+                let mut state = self.cache.state.lock();
+                if self.mode.is_cached {
+                    state.record_padding_reader(thread);
+                }
+                state.record_short_fill(end_offset)
+            };
             if is_padding_hidden {
                 return Ok(buffers);
             }

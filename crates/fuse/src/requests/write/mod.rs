@@ -259,9 +259,12 @@ impl FileWriter {
         &self, open: &Arc<OpenFile>, write: UnfinishedWrite, fence: Fence<'_>,
     ) -> RequestResult<u32> {
         let WriteRequest {
-            range, is_cached, ..
+            range,
+            is_cached,
+            thread,
+            ..
         } = &write.request;
-        let cached_write = is_cached.then(|| CachedWrite::new(open, range.clone()));
+        let cached_write = is_cached.then(|| CachedWrite::new(open, range.clone(), *thread));
         let _request = is_cached.then(|| {
             open.cache
                 .racing_requests
@@ -465,6 +468,10 @@ impl FileWriter {
         };
         guard.finish_change(&result);
         result?;
+        if is_hole_punched {
+            // The kernel zeroes the hole's partial pages after the reply, when another mount may have written there.
+            open.cache.expect_zeroing(changed_range.clone());
+        }
         change.mark_visible();
         if !is_size_extended {
             return open.cache.drop_pages(changed_range).await;

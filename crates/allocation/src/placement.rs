@@ -275,7 +275,16 @@ impl Placer {
             {
                 return Ok(columns);
             }
-            return self.choose_columns(request, MAX_COLUMN_COUNT, |_| class);
+            let result = self.choose_columns(request, MAX_COLUMN_COUNT, |_| class);
+            // No further credit is granted, and the writes that had some must not wait for a deletion.
+            if result.is_err()
+                && self.usage.is_exhausted
+                && class == AllocationClass::Foreground
+                && request.purpose == Purpose::LastResort
+            {
+                return self.choose_columns(request, MAX_COLUMN_COUNT, |_| AllocationClass::Repair);
+            }
+            return result;
         };
         let victim_nodes = self.list_victim_nodes(reservation);
         let get_class = |node| match victim_nodes.contains(&node) {

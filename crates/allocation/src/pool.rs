@@ -8,7 +8,7 @@ use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe, ReserveSpace};
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{
-    BLOCK_PAYLOAD_BYTES, Error, FileError, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result,
+    BLOCK_PAYLOAD_BYTES, Error, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result,
 };
 use tokio::time::Instant;
 
@@ -21,10 +21,8 @@ use crate::{Context, Reply, ShardTables};
 
 /// A request is answered within this time, which is below the timeout after which its sender resends it.
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
-/// Longer than a deletion takes to reach the published space, so that `NoSpace` reflects earlier ones.
-const MIN_SPACE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// See [`AllocationReport::has_refused_writes`].
-const NO_SPACE_REPORT_DURATION: Duration = Duration::from_secs(10);
+/// A shard whose writers have waited this much longer gets the next writable segment first.
+const PRIORITY_MARGIN: Duration = Duration::from_millis(1500);
 /// Only repeated requests and reservations are retired, so this outlasts any retransmission.
 const MAX_RETIRED_ID_COUNT: usize = 16_384;
 
@@ -90,7 +88,6 @@ pub(crate) struct Pool {
     refusal: Option<String>,
     /// Whether no healthy segment has space or can be opened.
     lacks_healthy_segment: bool,
-    no_space_time: Option<Instant>,
 }
 
 impl Pool {
@@ -103,7 +100,6 @@ impl Pool {
             waiters: VecDeque::new(),
             refusal: None,
             lacks_healthy_segment: false,
-            no_space_time: None,
         }
     }
 
@@ -166,8 +162,6 @@ impl Pool {
 
     pub fn add_to_report(&self, report: &mut AllocationReport, context: &Context) {
         let now = context.now;
-        report.has_refused_writes |=
-            (self.no_space_time).is_some_and(|time| now < time + NO_SPACE_REPORT_DURATION);
         report.lacks_open_zones |= self.refusal.is_some() && context.placer.lacks_open_zones();
         if self.refusal.is_some() && self.is_foreground() {
             report.waiting_request_count += self.waiters.len() as u64;
@@ -248,9 +242,6 @@ impl Pool {
     fn open_segments(&mut self, context: &mut Context) -> Condition {
         self.refusal = None;
         self.segments.activate_segments(context);
-        if self.is_foreground() && context.placer.usage.is_full() {
-            return Condition::Healthy;
-        }
         let row_bytes =
             (context.placer.get_max_width(self.stream) - PARITY_COLUMN_COUNT) * BLOCK_PAYLOAD_BYTES;
         let busy_backlog = u64::from(SegmentSet::get_busy_backlog(context));
@@ -366,7 +357,7 @@ impl Pool {
             return Err(format!("{stalled_count} segments have stalled"));
         }
         let earlier_count = (placer.usage.shards.iter())
-            .filter(|shard| shard.allocation.longest_wait > wait_duration + MIN_SPACE_TIMEOUT)
+            .filter(|shard| shard.allocation.longest_wait > wait_duration + PRIORITY_MARGIN)
             .count() as u64;
         let writable_count = placer.usage.writable_segment_count;
         // A staging segment fits three nodes, so it would take each zone before a wider one fits.
@@ -398,8 +389,7 @@ impl Pool {
 
     /// Returns whether it granted a stripe.
     fn answer_waiters(&mut self, worst: Condition, context: &mut Context) -> bool {
-        let is_full = self.is_foreground() && context.placer.usage.is_full();
-        let (mut has_granted, mut may_grant) = (false, !is_full);
+        let (mut has_granted, mut may_grant) = (false, true);
         let mut index = 0;
         while let Some(waiter) = self.waiters.get(index) {
             let mut stripe = None;
@@ -431,16 +421,12 @@ impl Pool {
                         ..stripe
                     })
                 })
-                .or_else(|| self.find_timeout(waiter, is_full, context).map(Err))
+                .or_else(|| self.find_timeout(waiter, context).map(Err))
             else {
-                self.waiters[index].has_lacked_space |=
-                    is_full || !is_admitted || self.refusal.is_some();
+                self.waiters[index].has_lacked_space |= !is_admitted || self.refusal.is_some();
                 index += 1;
                 continue;
             };
-            if result == Err(FileError::NoSpace.into()) {
-                self.no_space_time = Some(context.now);
-            }
             let _ = self
                 .waiters
                 .remove(index)
@@ -452,18 +438,7 @@ impl Pool {
     }
 
     /// Returns the error for a `waiter` that must not wait any longer.
-    fn find_timeout(&self, waiter: &Waiter, is_full: bool, context: &Context) -> Option<Error> {
-        let space_timeout = match is_full {
-            true => Some(context.placer.usage.get_full_timeout()),
-            false => (context.placer.usage.is_exhausted
-                && self.refusal.is_some()
-                && self.is_foreground())
-            .then_some(Duration::ZERO),
-        };
-        let wait_duration = waiter.get_wait_duration(context.now);
-        if space_timeout.is_some_and(|timeout| wait_duration >= timeout.max(MIN_SPACE_TIMEOUT)) {
-            return Some(FileError::NoSpace.into());
-        }
+    fn find_timeout(&self, waiter: &Waiter, context: &Context) -> Option<Error> {
         (context.now >= waiter.arrival_time + MAX_HOLD_DURATION).then(|| {
             let reason = self
                 .refusal

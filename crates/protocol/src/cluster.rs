@@ -252,7 +252,7 @@ pub struct AllocationReport {
     /// Requests of mounts that wait because no segment can be opened.
     pub waiting_request_count: u64,
     pub longest_wait: Duration,
-    /// Whether a request has failed with `FileError::NoSpace` in the last 10 s.
+    /// Whether a write has been refused credit with `FileError::NoSpace` in the last 10 s.
     pub has_refused_writes: bool,
     /// Whether a request waits for an open-zone slot, which any shard can free.
     pub lacks_open_zones: bool,
@@ -385,11 +385,6 @@ impl ClusterUsage {
     /// Whether the cleaner is behind, so that the writable segments are kept for bursts.
     pub fn is_below_lower_watermark(&self) -> bool {
         2 * self.writable_segment_count < self.target_writable_segment_count
-    }
-
-    /// Whether the live bytes have reached the capacity without the reserve.
-    pub fn is_full(&self) -> bool {
-        self.capacity_bytes > 0 && self.available_bytes() == 0
     }
 
     pub fn sum_shards(&self, get_value: impl Fn(&ShardReport) -> u64) -> u64 {

@@ -17,8 +17,7 @@ pub struct GrantId(pub u64);
 /// Waits for a stripe of up to `length_bytes`. The writer must append it at once, because the later
 /// stripes of its segment wait for its blocks, and must then report a [`GrantEvent`].
 ///
-/// Fails with `Error::NoWritableSegment` when the caller should ask again, and with
-/// `FileError::NoSpace` when waiting cannot help.
+/// Fails with `Error::NoWritableSegment` when the caller should ask again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GrantStripe {
     pub shard: ShardId,

@@ -9,7 +9,7 @@ use shinglefs_protocol::grant::{
     BurstSize, GrantEvent, GrantId, GrantStripe, GrantedStripe, Lag, ReportGrants, ReserveSpace,
 };
 use shinglefs_protocol::segment::{SegmentLease, Stream};
-use shinglefs_protocol::{DriveId, Error, FileError, Result, SessionId, ShardId};
+use shinglefs_protocol::{DriveId, Error, Result, SessionId, ShardId};
 use shinglefs_session::Sessions;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -43,8 +43,6 @@ struct State {
     report_time: Option<Instant>,
     is_reporting: bool,
     reservation: Option<GrantId>,
-    /// When the latest request failed with `NoSpace`.
-    no_space_time: Option<Instant>,
 }
 
 impl State {
@@ -96,15 +94,7 @@ impl GrantClient {
         GrantId(self.sessions.cluster().environment().generate_u64())
     }
 
-    /// Fails with `NoSpace` if another request has done so since `time`.
-    pub(crate) fn check_space_since(&self, time: Instant) -> Result<()> {
-        match self.state.lock().no_space_time > Some(time) {
-            true => Err(FileError::NoSpace.into()),
-            false => Ok(()),
-        }
-    }
-
-    /// Asks until it gets a stripe or `NoSpace`, or `is_abandoned` holds after a refusal.
+    /// Asks until it gets a stripe, or `is_abandoned` holds after a refusal.
     /// The wait counts from `start_time`.
     pub(crate) async fn request_stripe(
         self: &Arc<Self>,
@@ -151,17 +141,10 @@ impl GrantClient {
                 }
                 Err(error) => error,
             };
-            if matches!(
-                error,
-                Error::NoWritableSegment { .. } | Error::File(FileError::NoSpace)
-            ) {
+            if matches!(error, Error::NoWritableSegment { .. }) {
                 wait.set_cause(WaitCause::Space);
             }
             match &error {
-                Error::File(FileError::NoSpace) => {
-                    self.state.lock().no_space_time = Some(Instant::now());
-                    break error;
-                }
                 _ if is_abandoned() => break error,
                 Error::NoWritableSegment { .. } if is_logged => {}
                 Error::NoWritableSegment { .. } => {

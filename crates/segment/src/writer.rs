@@ -88,7 +88,7 @@ impl SegmentWriter {
         &self.0.waits
     }
 
-    /// Writes `pieces` back to back and returns where each one is. Fails only with `NoSpace`.
+    /// Writes `pieces` back to back and returns where each one is. It waits while no segment is writable.
     pub async fn write_pieces(
         &self,
         shard: ShardId,
@@ -97,14 +97,12 @@ impl SegmentWriter {
         pieces: Vec<Bytes>,
     ) -> Result<Vec<WrittenPiece>> {
         let (grants, send_permits) = self.get_stream(shard, stream);
-        let queue_time = Instant::now();
         let (length_bytes, parameters) = (count_bytes(&pieces), self.0.parameters);
         let permit_count = length_bytes.min(parameters.max_stripe_payload_bytes());
         let send_permit = send_permits
             .clone()
             .acquire_many_owned(permit_count as u32)
             .await;
-        grants.check_space_since(queue_time)?;
         let meter = self.0.bursts.lock().entry(stream).or_default().clone();
         let (burst, _burst_guard) =
             meter.start_write(length_bytes, parameters.max_stripe_payload_bytes());

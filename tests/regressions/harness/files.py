@@ -2,7 +2,6 @@
 
 import collections
 import errno
-import fcntl
 import os
 import random
 import time
@@ -15,12 +14,6 @@ KIB, MIB = 1 << 10, 1 << 20
 
 def generate_bytes(seed, size):
     return random.Random(seed).randbytes(size)
-
-
-def drop_refused_writes(descriptor):
-    """Make the mount drop the writes that exceed a quota, by ending the file's last lock."""
-    fcntl.lockf(descriptor, fcntl.LOCK_EX)
-    assert get_outcome(os.close, os.dup(descriptor)) == "EDQUOT"
 
 
 def write_all(descriptor, data):

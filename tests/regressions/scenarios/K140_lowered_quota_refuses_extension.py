@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """An overwrite commits, and the accepted extension after it does not, because a large quota is
 lowered first. A program that ignores the result of `close` keeps half of its transaction.
 

@@ -7,7 +7,8 @@ In the control, the readers open another file.
 import os
 
 from harness.calls import get_outcome
-from harness.files import drop_refused_writes, write_file
+from harness.dropped_writes import drop_writes
+from harness.files import write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
 
@@ -22,18 +23,17 @@ def check_cluster(cluster):
     earlier_reader = open_reader("first")
     writers = [os.open(f"{directory}/{name}", os.O_WRONLY) for name in ("first", "second")]
     open_reader("second")
-    cluster.check_admin("quota", "set", "--path", directory, "--bytes", 1)
-    for writer in writers:
-        os.write(writer, b"data")
-        drop_refused_writes(writer)
-    assert [get_outcome(os.fsync, writer) for writer in writers] == ["EDQUOT"] * 2
+    with drop_writes(cluster, cluster.mounts[0], "mount-0"):
+        for writer in writers:
+            os.write(writer, b"data")
+    assert [get_outcome(os.fsync, writer) for writer in writers] == ["EIO"] * 2
     problems, later_writer = [], os.open(f"{directory}/second", os.O_WRONLY)
     assert os.fstat(later_writer).st_size == 0
-    if (outcome := get_outcome(os.fstat, writers[1])) != "EDQUOT":
-        problems.append(f"the writer's fstat returned {outcome}, expected EDQUOT")
+    if (outcome := get_outcome(os.fstat, writers[1])) != "EIO":
+        problems.append(f"the writer's fstat returned {outcome}, expected EIO")
     if (outcome := get_outcome(os.fstat, earlier_reader)) != "ok":
         problems.append(f"fstat of a read-only descriptor returned {outcome}")
     return problems
 
 
-run_scenario(check_cluster, nodes=5, mounts=1)
+run_scenario(check_cluster, nodes=5)

@@ -1,15 +1,12 @@
-"""A quota refuses the commit of an extending write, which the mount keeps. Punching a hole over
-the end of that write then shrinks the file, despite FALLOC_FL_KEEP_SIZE. The next `fsync` succeeds,
-and the file is shorter on every mount.
-
-With --control, the quota has room for the write.
+"""Another mount tries to take the quota of a buffered, extending write. Punching a hole over the
+end of that write then shrinks the file, despite FALLOC_FL_KEEP_SIZE.
+With --control, the quota has room for both.
 """
 
 import ctypes
 import os
 
-from harness.calls import get_outcome, wait_until
-from harness.cluster import log
+from harness.calls import get_outcome
 from harness.files import KIB, write_file
 from harness.libc import LIBC
 from harness.scenario import IS_CONTROL, run_scenario
@@ -26,13 +23,12 @@ def check_cluster(cluster):
     )
     descriptor = os.open(f"{directory}/image", os.O_WRONLY | os.O_CREAT)
     assert os.pwrite(descriptor, b"A" * SIZE_BYTES, 0) == SIZE_BYTES
-    write_file(f"{other_directory}/filler", b"x" * SIZE_BYTES)
-    log("first fsync:", get_outcome(os.fsync, descriptor))
+    outcome = get_outcome(write_file, f"{other_directory}/filler", b"x" * SIZE_BYTES)
+    assert outcome == ("ok" if IS_CONTROL else "EDQUOT"), outcome
     assert os.fstat(descriptor).st_size == SIZE_BYTES
     hole = ctypes.c_long(HOLE_OFFSET), ctypes.c_long(SIZE_BYTES - HOLE_OFFSET)
     assert LIBC.fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, *hole) == 0
-    if not wait_until(lambda: get_outcome(os.fsync, descriptor) == "ok", 5):
-        return log("fsync reports the loss of the write")
+    os.fsync(descriptor)
     os.close(descriptor)
     if (size_bytes := os.stat(f"{other_directory}/image").st_size) != SIZE_BYTES:
         return f"the fsynced file has {size_bytes} bytes, expected {SIZE_BYTES}"

@@ -1,18 +1,16 @@
-"""A mount with a refused write returns its bytes instead of another mount's later, closed change.
-
-In the control, the quota does not refuse the write.
+"""A quota is lowered below an accepted write. Its mount returns those bytes instead of another
+mount's later, closed change. In the control, the write fits into the quota.
 """
 
 import os
 import time
 
-from harness.calls import get_outcome
 from harness.files import read_file, write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
 PAGE_BYTES = 4096
-REFUSED_BYTES, FILE_BYTES = 32 * PAGE_BYTES, 64 * PAGE_BYTES
-CONTENT = b"A" * REFUSED_BYTES + bytes(FILE_BYTES - REFUSED_BYTES)
+WRITTEN_BYTES, FILE_BYTES = 32 * PAGE_BYTES, 64 * PAGE_BYTES
+CONTENT = b"A" * WRITTEN_BYTES + bytes(FILE_BYTES - WRITTEN_BYTES)
 # The flags of the other mount's write, its delay in seconds, and the content after it.
 CASES = {
     "overwrite": (0, 0.5, b"BBBB" + CONTENT[4:]),
@@ -33,16 +31,15 @@ def check_case(cluster, name, flags, delay_seconds, expected):
     os.truncate(path, FILE_BYTES)
     set_quota("1GiB")
     descriptor = os.open(path, os.O_WRONLY)
-    os.pwrite(descriptor, CONTENT[:REFUSED_BYTES], 0)
+    os.pwrite(descriptor, CONTENT[:WRITTEN_BYTES], 0)
     set_quota("1GiB" if IS_CONTROL else "64KiB")
-    assert get_outcome(os.fsync, descriptor) == ("ok" if IS_CONTROL else "EDQUOT")
     time.sleep(delay_seconds)
     write_file(other_path, b"BBBB", flags=flags)
     contents = {"an open after the other mount's close": read_file(path)}
     set_quota("1GiB")
-    if get_outcome(os.fsync, descriptor) == "ok":
-        contents["the other mount after the retry"] = read_file(other_path)
-    get_outcome(os.close, descriptor)
+    os.fsync(descriptor)
+    contents["the other mount after the fsync"] = read_file(other_path)
+    os.close(descriptor)
     return [
         f"{name}: {reader} read {len(actual)} bytes from {actual[:8]},"
         f" expected {len(expected)} from {expected[:8]}"

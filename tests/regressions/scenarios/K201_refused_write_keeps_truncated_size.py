@@ -1,12 +1,10 @@
-"""A mount with a refused write pads another mount's later, closed rewrite with zeros.
-
-In the control, the quota does not refuse the write.
+"""A quota is lowered below an accepted write. Its mount pads another mount's later, closed rewrite
+with zeros. In the control, the write fits into the quota.
 """
 
 import os
 import time
 
-from harness.calls import get_outcome
 from harness.files import KIB, MIB, write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
@@ -26,15 +24,14 @@ def check_case(cluster, name, flags):
     descriptor = os.open(path, os.O_WRONLY)
     os.pwrite(descriptor, b"A" * 128 * KIB, MIB)
     set_quota("1GiB" if IS_CONTROL else MIB)
-    assert get_outcome(os.fsync, descriptor) == ("ok" if IS_CONTROL else "EDQUOT")
     time.sleep(0.5)
     write_file(other_path, NEW_CONTENT)
     reader = os.open(path, flags)
     size_bytes, content = os.fstat(reader).st_size, b""
     while block := os.read(reader, 64 * KIB):
         content += block
-    get_outcome(os.close, reader)
-    get_outcome(os.close, descriptor)
+    os.close(reader)
+    os.close(descriptor)
     if (size_bytes, content) != (len(NEW_CONTENT), NEW_CONTENT):
         return [f"{name}: st_size={size_bytes}, and read {len(content)} bytes from {content[:8]}"]
     return []

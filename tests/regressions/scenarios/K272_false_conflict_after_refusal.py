@@ -9,7 +9,6 @@ import mmap
 import os
 
 from harness.calls import get_outcome, wait_until
-from harness.cluster import log
 from harness.files import MIB, read_file, write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
@@ -23,11 +22,12 @@ def check_cluster(cluster):
     direct_descriptor = os.open(f"{directory}/file", os.O_RDWR | os.O_DIRECT)
     first_mapping = mmap.mmap(descriptor, 0)
     first_mapping[3549:] = b"A" * 1451
+    os.pwrite(direct_descriptor, b"B" * 8192, 20480)
+    os.ftruncate(descriptor, 40960)
     cluster.check_admin("quota set --path", directory, "--bytes", MIB if IS_CONTROL else 1)
-    os.pwrite(direct_descriptor, b"B" * 20480, 20480)
-    log("first fsync:", get_outcome(os.fsync, descriptor))
     mapping = mmap.mmap(descriptor, 0)
     mapping[31869:31879] = b"C" * 10
+    assert get_outcome(os.fsync, descriptor) == ("ok" if IS_CONTROL else "EDQUOT")
     cluster.check_admin("quota set --path", directory, "--bytes", MIB)
     assert os.pwrite(descriptor, b"D" * 12288, 28672) == 12288
     mapping[29915:38915] = b"E" * 9000

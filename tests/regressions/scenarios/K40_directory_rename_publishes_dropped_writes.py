@@ -1,6 +1,5 @@
-"""A mount drops buffered writes, and rename then still publishes the incomplete file. Here the
-writes are dropped because another mount used up the quota before their commit. The control leaves
-that other writer out.
+"""Another mount tries to take the quota of buffered writes, and a rename then publishes their file
+without them. The control leaves that other writer out.
 """
 
 import os
@@ -31,7 +30,7 @@ def check_cluster(cluster):
     for descriptor in descriptors:
         write_all(descriptor, DATA)
     if not IS_CONTROL:
-        write_file(f"{remote_team}/other", b"o" * (MIB - KIB))
+        assert get_outcome(write_file, f"{remote_team}/other", b"o" * (MIB - KIB)) == "EDQUOT"
     time.sleep(4)
     # As at the exit of `program > checkpoint.tmp`, nothing receives the result of this close.
     get_outcome(os.close, descriptors.pop())
@@ -45,7 +44,8 @@ def check_cluster(cluster):
     ):
         outcome = get_outcome(os.rename, f"{team}/{target}.tmp", f"{team}/{target}")
         log(f"rename to {target}: {outcome}")
-        if outcome == "ok" and (actual := read_file(f"{remote_team}/{target}{suffix}")) != DATA:
+        assert outcome == "ok", outcome
+        if (actual := read_file(f"{remote_team}/{target}{suffix}")) != DATA:
             problems.append(f"{target}{suffix} has {len(actual)} of {len(DATA)} bytes")
     if problems:
         return f"rename succeeded after the writes were dropped: {'; '.join(problems)}"

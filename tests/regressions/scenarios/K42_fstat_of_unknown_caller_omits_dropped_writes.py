@@ -3,7 +3,8 @@
 import os
 
 from harness.calls import get_outcome, wait_until
-from harness.files import drop_refused_writes, read_file, write_file
+from harness.dropped_writes import drop_writes
+from harness.files import read_file, write_file
 from harness.pid_namespace import start_isolated_mount
 from harness.scenario import run_scenario
 
@@ -16,21 +17,19 @@ def check_cluster(cluster):
     for name, flags in FLAGS.items():
         write_file(f"{directory}/{name}", b"old")
         descriptors[name] = os.open(f"{directory}/{name}", flags)
-    cluster.check_admin("quota", "set", "--path", f"{cluster.mounts[0]}/run", "--bytes", 1)
+    with drop_writes(cluster, mount, "container"):
+        for descriptor in descriptors.values():
+            os.pwrite(descriptor, b"data", 3)
     for name, descriptor in descriptors.items():
-        path, other_path = f"{directory}/{name}", f"{cluster.mounts[0]}/run/{name}"
-        while get_outcome(write_file, other_path, b"x", os.O_APPEND) != "EDQUOT":
-            os.truncate(other_path, 3)
-        os.pwrite(descriptor, b"data", 3)
-        assert get_outcome(os.fsync, descriptor) == "EDQUOT"
-        drop_refused_writes(descriptor)
+        path = f"{directory}/{name}"
+        assert get_outcome(os.fsync, descriptor) == "EIO"
         if get_outcome(os.fstat, descriptor) == "ok" and os.fstat(descriptor).st_size != 7:
             violations.append(f"{name}: st_size={os.fstat(descriptor).st_size}, expected 7")
         if name == "append":
-            assert get_outcome(os.pread, descriptor, 4, 3) == "EDQUOT"
+            assert get_outcome(os.pread, descriptor, 4, 3) == "EIO"
             assert read_file(path) == b"old"
         os.close(os.open(path, os.O_WRONLY))
-        assert get_outcome(os.close, descriptor) == "EDQUOT"
+        assert get_outcome(os.close, descriptor) == "EIO"
         assert wait_until(lambda path=path: os.stat(path).st_size == 3, 30)
     return violations
 

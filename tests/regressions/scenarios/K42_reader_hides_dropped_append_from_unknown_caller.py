@@ -4,17 +4,18 @@
 import os
 
 from harness.calls import get_outcome
+from harness.dropped_writes import drop_writes
 from harness.pid_namespace import start_isolated_mount
 from harness.scenario import run_scenario
 
 
 def check_cluster(cluster):
-    os.mkdir(directory := f"{cluster.mounts[0]}/run")
-    path = f"{start_isolated_mount(cluster)}/run/log"
+    mount = start_isolated_mount(cluster)
+    path = f"{mount}/log"
     writer = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-    cluster.check_admin("quota", "set", "--path", directory, "--bytes", 1)
-    os.write(writer, b"data")
-    assert get_outcome(os.fsync, writer) == "EDQUOT"
+    with drop_writes(cluster, mount, "container"):
+        os.write(writer, b"data")
+    assert get_outcome(os.fsync, writer) == "EIO"
     os.open(path, os.O_RDONLY)
     if get_outcome(os.fstat, writer) == "ok" and os.fstat(writer).st_size == 0:
         return "the writer's fstat returned the size 0"

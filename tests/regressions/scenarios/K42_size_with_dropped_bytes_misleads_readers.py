@@ -7,10 +7,10 @@ With --control, the mount shares its callers' pid namespace.
 import os
 import subprocess
 import sys
-import time
 
 from harness.calls import get_outcome
-from harness.files import MIB, read_file, write_file
+from harness.dropped_writes import drop_writes
+from harness.files import read_file, write_file
 from harness.pid_namespace import start_isolated_mount
 from harness.scenario import run_scenario
 
@@ -19,16 +19,12 @@ MAPPING_READER = "import mmap; mmap.mmap(0, 0, prot=mmap.PROT_READ).read()"
 
 
 def check_cluster(cluster):
-    path, problems = f"{start_isolated_mount(cluster)}/team/log", []
-    os.mkdir(directory := f"{cluster.mounts[0]}/team")
-    write_file(path, CONTENT)
-    cluster.check_admin("quota set --path", directory, "--bytes", MIB)
-    time.sleep(1)
+    mount, problems = start_isolated_mount(cluster), []
+    write_file(path := f"{mount}/log", CONTENT)
     writer = os.open(path, os.O_WRONLY | os.O_APPEND)
-    write_file(f"{directory}/filler", bytes(MIB - len(CONTENT)))
-    os.write(writer, b"b" * 500_000)
-    assert get_outcome(os.fsync, writer) == "EDQUOT"
-    os.unlink(f"{directory}/filler")
+    with drop_writes(cluster, mount, "container"):
+        os.write(writer, b"b" * 500_000)
+    assert get_outcome(os.fsync, writer) == "EIO"
     copy_path = f"{cluster.scratch_directory}/copy"
     if subprocess.call(["cp", path, copy_path]) == 0 and (count := read_file(copy_path).count(0)):
         problems.append(f"cp exited with 0, and its copy has {count} zeros that nobody wrote")

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Shard 2 has no leader. A tenant's creation above its quota on shard 1 waits, and after 4,096
 further mutations the mount's changes of other files of shard 1 block too.
 

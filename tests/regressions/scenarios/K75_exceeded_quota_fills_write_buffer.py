@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Shard 2 has no leader. A tenant's writes above its quota on shard 1 fill the mount's buffer,
 and a write to a file of shard 1 outside that quota blocks.
 
@@ -19,7 +18,6 @@ FILE_COUNT, FILE_BYTES = 64, 8 * MIB
 
 def check_isolation(cluster):
     descriptors, other = start_outage(cluster, "1GB" if IS_CONTROL else "100MB", FILE_COUNT)
-    # Each file gets the whole quota as its credit.
     for descriptor in descriptors:
         os.write(descriptor, b"x")
     data = bytes(FILE_BYTES)

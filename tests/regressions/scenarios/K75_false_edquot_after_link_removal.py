@@ -12,8 +12,6 @@ from harness.files import MIB, write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
 ROUND_COUNT = 3
-# A refusal waits this long for the search for the other links.
-SEARCH_TIMEOUT_SECONDS = 2
 
 
 def run_round(cluster, index):
@@ -30,7 +28,7 @@ def run_round(cluster, index):
     start_time = time.monotonic()
     outcomes = {get_outcome(os.write, descriptor, b"x"), get_outcome(os.close, descriptor)}
     duration = time.monotonic() - start_time
-    if outcomes != {"ok"} and duration < SEARCH_TIMEOUT_SECONDS:
+    if outcomes != {"ok"}:
         yield f"write and close returned {outcomes} after {duration:.2f} s"
 
 

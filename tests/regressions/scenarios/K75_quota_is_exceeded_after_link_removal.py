@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A file has links in two quota trees, and counts for the second. Directly after its link there is
 removed, it does not count for the first tree, which accepts a write above its quota.
 

@@ -1,4 +1,4 @@
-//! When writers wait, and when they get `NoSpace`.
+//! When writers wait, and when the cluster counts as full.
 
 use shinglefs_protocol::NodeId;
 use shinglefs_protocol::cluster::NodeLiveness;
@@ -68,9 +68,10 @@ fn last_available_bytes_are_exhausted_without_a_victim_and_after_narrowing() {
     assert!(model.advance_time(4 * SECOND).is_exhausted);
     assert_eq!(model.allocate_segment(BULK).unwrap().len(), 8);
     set_available_zones(&mut model, 0..5, 0);
-    assert!(!model.allocator.get_report().has_refused_writes);
-    assert_eq!(model.allocate_segment(BULK), Err(NO_SPACE));
-    assert!(model.allocator.get_report().has_refused_writes);
+    // Accepted writes take the zones that are reserved for repair, but not those of the cleaner.
+    while model.allocate_segment(BULK).is_ok() {}
+    assert!(model.reports[0].empty_zone_count < model.reports[0].reserved_zone_count);
+    assert!(is_waiting(model.allocate_segment(BULK)));
     assert_eq!(model.advance_time(TICK).get_reported_available_bytes(), 0);
     assert!(model.allocate_segment(Stream::Survivor(0)).is_ok());
     model.shard.live_bytes /= 2;
@@ -94,11 +95,9 @@ fn unreclaimable_bytes_reduce_available_bytes_once_they_exceed_the_reserve() {
 }
 
 #[test]
-fn full_cluster_returns_no_space_unless_a_deletion_arrives_in_time() {
+fn accepted_write_gets_a_stripe_without_available_bytes() {
     let mut model = Model::new(12, 1, 1000, 6);
     model.shard.live_bytes = model.advance_time(TICK).available_bytes();
-    model.advance_time(TICK);
-    assert_eq!(model.allocate_segment(BULK), Err(NO_SPACE));
-    model.shard.live_bytes = 0;
+    assert_eq!(model.advance_time(TICK).available_bytes(), 0);
     assert!(model.allocate_segment(BULK).is_ok());
 }

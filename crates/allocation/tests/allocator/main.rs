@@ -10,14 +10,13 @@ use std::time::Duration;
 
 use shinglefs_protocol::cluster::PlaceColumn;
 use shinglefs_protocol::segment::{Lifetime, Stream};
-use shinglefs_protocol::{DriveId, Error, FileError, Result};
+use shinglefs_protocol::{DriveId, Error, Result};
 
 use model::{BULK, Model};
 
 const PACKED: Stream = Stream::Packed(Lifetime::Long);
 const TICK: Duration = Duration::from_millis(100);
 const SECOND: Duration = Duration::from_secs(1);
-const NO_SPACE: Error = Error::File(FileError::NoSpace);
 
 fn is_waiting<T>(result: Result<T>) -> bool {
     matches!(result, Err(Error::NoWritableSegment { .. }))

@@ -8,7 +8,7 @@ use shinglefs_protocol::{DriveId, NodeId};
 
 use super::*;
 
-/// Allocates `batch_size` segments per tick until `NoSpace`, and returns the used share of all zones.
+/// Allocates `batch_size` segments per tick until no bytes are available, and returns the used share of all zones.
 fn fill_cluster(model: &mut Model, stream: Stream, batch_size: usize) -> f64 {
     let segment_bytes = 8 * model.map.parameters.column_payload_bytes();
     loop {
@@ -18,22 +18,17 @@ fn fill_cluster(model: &mut Model, stream: Stream, batch_size: usize) -> f64 {
                     assert_eq!(drives.len(), 10);
                     model.shard.live_bytes += segment_bytes;
                 }
-                Err(NO_SPACE) => {
-                    assert!(
-                        model
-                            .reports
-                            .iter()
-                            .all(|report| report.empty_zone_count >= report.reserved_zone_count)
-                    );
-                    let zone_count: u32 =
-                        model.reports.iter().map(|report| report.zone_count).sum();
-                    return (model.shard.live_bytes / segment_bytes * 10) as f64
-                        / f64::from(zone_count);
-                }
                 Err(_) => break,
             }
         }
-        model.advance_time(TICK);
+        if model.advance_time(TICK).get_reported_available_bytes() == 0 {
+            assert!(
+                (model.reports.iter())
+                    .all(|report| report.empty_zone_count >= report.reserved_zone_count)
+            );
+            let zone_count: u32 = model.reports.iter().map(|report| report.zone_count).sum();
+            return (model.shard.live_bytes / segment_bytes * 10) as f64 / f64::from(zone_count);
+        }
     }
 }
 

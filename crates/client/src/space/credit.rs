@@ -94,8 +94,11 @@ impl OpenInode {
                 Err(Error::File(FileError::QuotaExceeded)) if !is_usage_refreshed => {
                     self.commit_charged_writes().await;
                     sessions.report_closed_files().await;
-                    cluster.call_shard(&RefreshUsage { inode: self.id }).await?;
-                    is_usage_refreshed = true;
+                    is_usage_refreshed =
+                        match cluster.call_shard(&RefreshUsage { inode: self.id }).await {
+                            Err(Error::QuotaUnconfirmed) => false,
+                            result => result.map(|()| true)?,
+                        };
                     continue;
                 }
                 Err(Error::SessionExpired { session }) => sessions.discard_session(shard, session),

@@ -24,6 +24,8 @@ const DUPLICATE_NOTICE_DURATION: Duration = Duration::from_secs(10);
 const MAX_HEALTHY_WAIT: Duration = Duration::from_secs(2);
 /// One slow command lists a drive for less than this.
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(3);
+/// A write is refused whole, so a full cluster keeps up to the size of the largest FUSE request.
+const MIN_HEALTHY_AVAILABLE_BYTES: u64 = 1 << 20;
 const CHECK_ACTION: &str =
     "Stop no node and erase no drive until the check ends: `shinglefs wait-healthy`.";
 const SPACE_ACTION: &str = "Delete files or add drives. See operations/space.md.";
@@ -622,7 +624,7 @@ impl HealthCheck<'_> {
                 );
             }
         }
-        if usage.capacity_bytes > 0 && usage.available_bytes() == 0 {
+        if usage.capacity_bytes > 0 && usage.available_bytes() < MIN_HEALTHY_AVAILABLE_BYTES {
             problems.add_problem(Health::Degraded, "the cluster is full", action);
         } else if usage.capacity_bytes > 0 && !self.status.can_rebuild_largest_node {
             problems.add_problem(

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -16,11 +16,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::ShardLeader;
 use super::quotas::EXCHANGE_INTERVAL;
-use crate::state::{Action, Operation, QuotaAction};
+use crate::state::{Action, Operation, QuotaAction, ShardState};
 
-/// The longest that a refusal waits for usage to be released. A link search reads all entries, which can take minutes.
+/// The longest that a refusal waits for the deletion of closed files. The caller then repeats its wait for a
+/// link search, which reads all entries and can take minutes.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The same for open files without a link. The kernel reports a close only after that call has returned.
+const CLOSE_DELAY: Duration = Duration::from_millis(400);
 /// A mutation holds a slot of its session's window for this long while a shard has no leader.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -34,10 +37,18 @@ pub struct ReportUsage {
 pub struct ScanReport {
     /// `None` while the shard is scanning.
     started_scan_count: Option<u64>,
-    /// Whether the reported usage may count a file for a tree in which it has no link.
-    has_link_searches: bool,
-    /// The quotas whose reported usage may count a closed orphan.
+    releases: PendingReleases,
+}
+
+/// The quotas whose reported usage may fall without a further call.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct PendingReleases {
+    /// They count a file that may have no link in their tree.
+    searched_keys: BTreeSet<QuotaKey>,
+    /// They count a file without a link.
     orphan_keys: BTreeSet<QuotaKey>,
+    /// They count such a file that no running mount has open.
+    closed_keys: BTreeSet<QuotaKey>,
 }
 
 /// See [`QuotaAction::AdoptUnnamedFile`]. It first waits for a link search, which may change the tree of `inode`.
@@ -57,34 +68,40 @@ pub struct PollState {
     request_count: AtomicU64,
     /// The `request_count` at the start of the last poll, and its result.
     last_poll: tokio::sync::Mutex<Option<(u64, Result<Option<u64>>)>>,
-    /// Whether a shard had a link search in the last poll.
-    has_link_searches: AtomicBool,
     /// Those of all shards in the last poll.
-    orphan_keys: Mutex<BTreeSet<QuotaKey>>,
+    releases: Mutex<PendingReleases>,
     /// The id of the last tree whose scan this leader has seen complete.
     last_scanned_tree: AtomicU64,
 }
 
 impl ShardLeader {
-    fn collect_orphan_keys(&self) -> BTreeSet<QuotaKey> {
-        let soft = self.soft_state.lock();
-        self.group.read(|state| {
-            (soft.handles.list_unused_orphans(state.orphans()))
-                .filter(|inode| state.is_charged(*inode))
+    fn collect_pending_releases(&self) -> PendingReleases {
+        let state = self.group.read(ShardState::clone);
+        let closed_orphans = Vec::from_iter(
+            self.soft_state
+                .lock()
+                .handles
+                .list_unused_orphans(state.orphans()),
+        );
+        let collect_keys = |inodes: Vec<InodeId>| {
+            (inodes.into_iter().filter(|inode| state.is_charged(*inode)))
                 .flat_map(|inode| state.list_quota_keys(inode))
                 .collect()
-        })
+        };
+        PendingReleases {
+            searched_keys: state.list_searched_keys(),
+            orphan_keys: collect_keys(state.orphans().iter().copied().collect()),
+            closed_keys: collect_keys(closed_orphans),
+        }
     }
 
     pub(crate) async fn report_usage(self: Arc<Self>, _: ReportUsage) -> Result<ScanReport> {
         self.synchronize_shard().await?;
-        let has_link_searches = (self.group).read(|state| !state.list_link_searches(1).is_empty());
-        let orphan_keys = self.collect_orphan_keys();
+        let releases = self.collect_pending_releases();
         self.exchange_quotas().await?;
         Ok(self.group.read(|state| ScanReport {
             started_scan_count: (!state.is_scanning()).then(|| state.started_scan_count()),
-            has_link_searches,
-            orphan_keys,
+            releases,
         }))
     }
 
@@ -106,10 +123,15 @@ impl ShardLeader {
                     .map(|shard| async move { self.call_shard(&ReportUsage { shard }).await });
                 let reports = try_join_all(calls).await?;
                 if self.exchange_quotas().await? {
-                    let has_searches = reports.iter().any(|report| report.has_link_searches);
-                    (self.poll_state.has_link_searches).store(has_searches, SeqCst);
-                    let orphan_keys = reports.iter().flat_map(|report| &report.orphan_keys);
-                    *self.poll_state.orphan_keys.lock() = orphan_keys.copied().collect();
+                    let mut releases = PendingReleases::default();
+                    for report in &reports {
+                        releases
+                            .searched_keys
+                            .extend(&report.releases.searched_keys);
+                        releases.orphan_keys.extend(&report.releases.orphan_keys);
+                        releases.closed_keys.extend(&report.releases.closed_keys);
+                    }
+                    *self.poll_state.releases.lock() = releases;
                     return Ok(reports.iter().map(|report| report.started_scan_count).sum());
                 }
                 sleep(EXCHANGE_INTERVAL).await;
@@ -118,15 +140,22 @@ impl ShardLeader {
         last_poll.insert((request_count, poll.await)).1.clone()
     }
 
-    /// Polls the shards before a refusal, until no link search can still free quota, and no closed orphan
-    /// counts toward a quota that `may_refuse`.
+    /// Polls the shards before a refusal, until neither a link search nor a closed orphan can free a quota that
+    /// `may_refuse`. Fails with `QuotaUnconfirmed` if a search outlasts the wait.
     async fn wait_for_releases(&self, may_refuse: impl Fn(&QuotaKey) -> bool) -> Result<()> {
-        let deadline = Instant::now() + RELEASE_TIMEOUT;
+        let start_time = Instant::now();
         loop {
+            let wait_duration = start_time.elapsed();
             self.poll_shards().await?;
-            let is_release_pending = self.poll_state.has_link_searches.load(SeqCst)
-                || self.poll_state.orphan_keys.lock().iter().any(&may_refuse);
-            if !is_release_pending || Instant::now() >= deadline {
+            let releases = self.poll_state.releases.lock().clone();
+            let is_pending = |keys: &BTreeSet<QuotaKey>| keys.iter().any(&may_refuse);
+            if is_pending(&releases.searched_keys) {
+                if wait_duration >= RELEASE_TIMEOUT {
+                    return Err(Error::QuotaUnconfirmed);
+                }
+            } else if !(is_pending(&releases.closed_keys) && wait_duration < RELEASE_TIMEOUT
+                || is_pending(&releases.orphan_keys) && wait_duration < CLOSE_DELAY)
+            {
                 return Ok(());
             }
             sleep(EXCHANGE_INTERVAL).await;

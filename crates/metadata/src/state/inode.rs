@@ -219,6 +219,7 @@ impl ShardState {
         if let Some(target) = &details.symlink_target {
             self.variable_bytes -= target.len() as u64;
         }
+        self.set_other_trees(inode, Vec::new());
         let record = self.inodes.remove(&inode)?;
         self.update_usage(inode, Some(&record), None);
         Some((record, details))

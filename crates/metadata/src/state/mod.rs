@@ -18,6 +18,7 @@ mod inode_ranges;
 mod intents;
 mod lifetime;
 mod link_changes;
+mod linked_trees;
 mod locks;
 mod longevity;
 mod losses;
@@ -161,6 +162,8 @@ pub struct ShardState {
     quota_table: QuotaTable,
     /// The innermost quota tree of each inode that is in one.
     inode_trees: PagedMap<InodeId, TreeId, PackedItems<2>>,
+    /// The further trees in which a file has links.
+    other_trees: OrdMap<InodeId, Vec<TreeId>>,
     /// The directories whose entries are being assigned to their tree.
     tree_scans: OrdMap<InodeId, quotas::TreeScan>,
     /// The files that may have no link in their tree, with the generation of each search.
@@ -215,6 +218,7 @@ impl ShardState {
             + self.symlinks.len()
             + self.xattrs.len()
             + self.locks.len()
+            + self.other_trees.len()
             + self.results.len();
         let response_bytes = if self.rules_version >= RulesVersion::V3 {
             self.results.len() as u64 * RESPONSE_BYTES

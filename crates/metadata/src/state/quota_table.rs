@@ -1,5 +1,7 @@
 //! A shard's copy of the quotas, and the usage that it compares with them.
 
+use std::collections::BTreeSet;
+
 use imbl::OrdMap;
 use shinglefs_protocol::TreeId;
 use shinglefs_protocol::credit::Account;
@@ -14,6 +16,19 @@ pub struct QuotaTable {
     pub allotments: OrdMap<QuotaKey, Amount>,
     /// Derived: the usage of this shard's inodes, unless it is zero.
     pub local_usage: OrdMap<QuotaKey, Amount>,
+    /// Derived: the usage of the files with links in several trees.
+    linked_usage: OrdMap<LinkedTrees, Amount>,
+}
+
+/// A file's own tree, and the others in which it has links.
+type LinkedTrees = (TreeId, Vec<TreeId>);
+
+/// Replaces `old` by `new` in the sum for `key`, and keeps no zero.
+fn replace_in_sum<K: Clone + Ord>(sums: &mut OrdMap<K, Amount>, key: K, old: Amount, new: Amount) {
+    match sums.get(&key).copied().unwrap_or_default() + new - old {
+        sum if sum == Amount::default() => sums.remove(&key),
+        sum => sums.insert(key, sum),
+    };
 }
 
 impl QuotaTable {
@@ -103,12 +118,18 @@ impl QuotaTable {
         for key in
             list_trees(tree, |key| self.quotas.get(key).copied()).chain(uid.map(QuotaKey::User))
         {
-            let usage = self.local_usage.entry(key).or_default();
-            *usage = *usage + new - old;
-            if *usage == Amount::default() {
-                self.local_usage.remove(&key);
-            }
+            replace_in_sum(&mut self.local_usage, key, old, new);
         }
+    }
+
+    /// Does the same for the trees around the other links, unless they contain the file's own tree.
+    pub fn replace_linked_usage(&mut self, trees: LinkedTrees, old: Amount, new: Amount) {
+        let keys = trees.1.iter().flat_map(|tree| self.list_trees(*tree));
+        let keys = &BTreeSet::from_iter(keys) - &self.list_trees(trees.0).collect();
+        for key in keys {
+            replace_in_sum(&mut self.local_usage, key, old, new);
+        }
+        replace_in_sum(&mut self.linked_usage, trees, old, new);
     }
 
     /// Moves `usage` between trees, and between the trees that contain those.
@@ -120,7 +141,18 @@ impl QuotaTable {
     pub fn merge_quota(&mut self, key: QuotaKey, copy: Quota) {
         let old = self.quotas.get(&key).copied().unwrap_or_default();
         let new = old.merge_copy(copy);
+        // Which trees two links have in common can change with a parent.
+        let linked_usage = match new.parent == old.parent {
+            true => OrdMap::new(),
+            false => self.linked_usage.clone(),
+        };
+        for (trees, usage) in linked_usage.clone() {
+            self.replace_linked_usage(trees, usage, Amount::default());
+        }
         self.quotas.insert(key, new);
         self.move_usage(self.get_local_usage(key), old.parent, new.parent);
+        for (trees, usage) in linked_usage {
+            self.replace_linked_usage(trees, Amount::default(), usage);
+        }
     }
 }

@@ -137,6 +137,8 @@ impl ShardState {
             self.quota_table
                 .replace_usage(Some(uid), tree, charge, zero);
         }
+        let [old, new] = [old, new].map(|state| state.map_or(zero, |(_, charge)| charge));
+        self.update_other_usage(inode, old, new);
     }
 
     /// Every change of a validated inode's owner, allocated bytes or last link goes through this.
@@ -330,11 +332,16 @@ impl ShardState {
     }
 
     fn raise_tree(&mut self, inode: InodeId, tree: TreeId) {
+        let old_tree = self.get_tree(inode);
         if let Ok(record) = self.get_inode(inode)
             && self.is_tree_preferred(inode, record.kind, tree)
         {
             self.set_tree(inode, tree);
             self.start_scan(inode);
+        }
+        if self.rules_version >= RulesVersion::V7 && self.count_file_links(inode) > 1 {
+            self.add_other_tree(inode, old_tree);
+            self.add_other_tree(inode, tree);
         }
     }
 
@@ -498,6 +505,8 @@ impl ShardState {
             let unassigned = targets.into_iter().filter(|target| {
                 target.kind == FileKind::Directory
                     || self.is_tree_preferred(target.inode, target.kind, tree)
+                    || self.count_file_links(target.inode) > 1
+                        && self.get_tree(target.inode) != tree
             });
             let inodes = unassigned.map(|target| target.inode).collect();
             Some((

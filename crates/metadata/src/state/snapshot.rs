@@ -77,6 +77,7 @@ enum Record {
     PeakMemory(u64),
     Reservation((InodeId, Range<u64>)),
     Allotment((QuotaKey, Amount)),
+    OtherTrees((InodeId, Vec<TreeId>)),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -117,9 +118,10 @@ impl ShardState {
         std::iter::once(Record::Counters(self.counters))
             .chain(self.extents.into_pages().map(Record::Extents))
             .chain(self.segment_index.into_pages().map(Record::SegmentIndex))
-            // The usage is derived from the inodes, by these two tables.
+            // The usage is derived from the inodes, by these three tables.
             .chain(quotas.map(|(key, quota)| Record::Quota(key, quota)))
             .chain(self.inode_trees.into_pages().map(Record::InodeTrees))
+            .chain(self.other_trees.into_iter().map(Record::OtherTrees))
             .chain(self.inodes.into_pages().map(Record::Inodes))
             .chain(self.entries.into_pages().map(Record::Entries))
             .chain(directories.map(|(id, directory)| Record::Directory(id, directory)))
@@ -274,6 +276,7 @@ impl ShardState {
             Record::RecentChange((key, change)) => self.recent_changes.insert_row(key, change),
             Record::Reservation((id, range)) => self.reservations.restore_row(id, range),
             Record::Allotment((key, amount)) => _ = self.quota_table.allotments.insert(key, amount),
+            Record::OtherTrees((id, trees)) => _ = self.other_trees.insert(id, trees),
             Record::PeakMemory(bytes) => self.peak_memory_bytes = Some(bytes),
             Record::LossTime(time_ns) => _ = self.loss_time_ns.get_or_insert(time_ns),
             Record::Trash(record) => return self.trash.restore_record(record),

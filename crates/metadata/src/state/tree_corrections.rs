@@ -9,10 +9,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::file::FileKind;
-use shinglefs_protocol::quota::{Quota, TreeCorrection};
+use shinglefs_protocol::quota::{Quota, QuotaKey, TreeCorrection};
 use shinglefs_protocol::{InodeId, TreeId};
 
-use super::inode::SINGLE_TREE_BIT;
+use super::inode::{Inode, SINGLE_TREE_BIT};
 use super::{ReadScope, RulesVersion, ShardState};
 use crate::transaction::Step;
 
@@ -46,6 +46,17 @@ impl ShardState {
         }))
     }
 
+    /// Lists the quotas that may count a file without a link in their tree.
+    pub fn list_searched_keys(&self) -> BTreeSet<QuotaKey> {
+        let trees = self.link_searches.keys().flat_map(|&inode| {
+            (self.list_other_trees(inode).iter().copied()).chain([self.get_tree(inode)])
+        });
+        let trees = BTreeSet::from_iter(trees).into_iter();
+        trees
+            .flat_map(|tree| self.quota_table.list_trees(tree))
+            .collect()
+    }
+
     pub fn has_link_search(&self, inode: InodeId) -> bool {
         self.link_searches.contains_key(&inode)
     }
@@ -62,7 +73,7 @@ impl ShardState {
         }
     }
 
-    fn count_file_links(&self, inode: InodeId) -> u32 {
+    pub(super) fn count_file_links(&self, inode: InodeId) -> u32 {
         (self.get_inode(inode).ok())
             .filter(|record| record.kind != FileKind::Directory)
             .map_or(0, |file| file.link_count)
@@ -72,7 +83,7 @@ impl ShardState {
         (self.get_inode(inode)).is_ok_and(|file| file.mode & SINGLE_TREE_BIT != 0)
     }
 
-    fn set_single_tree(&mut self, inode: InodeId, has_single_tree: bool) {
+    pub(super) fn set_single_tree(&mut self, inode: InodeId, has_single_tree: bool) {
         if self.has_single_tree(inode) != has_single_tree
             && let Some(file) = self.inodes.get_mut(&inode)
         {
@@ -88,21 +99,25 @@ impl ShardState {
 
     pub(super) fn start_link_search(&mut self, inode: InodeId) {
         let tree = self.get_tree(inode);
-        if self.count_file_links(inode) > 0 && self.quota_table.resolve_tree(tree).is_some() {
+        let has_tree =
+            self.quota_table.resolve_tree(tree).is_some() || self.other_trees.contains_key(&inode);
+        if self.count_file_links(inode) > 0 && has_tree {
             *self.link_searches.entry(inode).or_default() += 1;
         }
     }
 
     /// Moves `inode` and its usage to `tree`. Does nothing for a missing inode.
     pub(super) fn set_tree(&mut self, inode: InodeId, tree: TreeId) {
-        let Ok(record) = self.get_inode(inode) else {
+        let Ok(charge) = self.get_inode(inode).map(Inode::get_charge) else {
             return;
         };
-        (self.quota_table).move_usage(record.get_charge(), self.get_tree(inode), tree);
+        let other_trees = self.set_other_trees(inode, Vec::new());
+        (self.quota_table).move_usage(charge, self.get_tree(inode), tree);
         match tree {
             TreeId::NONE => self.inode_trees.remove(&inode),
             _ => self.inode_trees.insert(inode, tree),
         };
+        self.set_other_trees(inode, other_trees);
         self.account_change_count += 1;
         self.set_single_tree(inode, false);
         self.invalidate_link_search(inode);
@@ -145,6 +160,9 @@ impl ShardState {
         if let Some(((min_key, _), (max_key, tree))) = ranks.clone().min().zip(ranks.max()) {
             self.set_tree(inode, tree);
             self.set_single_tree(inode, min_key == max_key);
+            if self.rules_version >= RulesVersion::V7 {
+                self.set_other_trees(inode, search.trees.into_iter().collect());
+            }
         }
     }
 
@@ -188,6 +206,7 @@ impl ShardState {
             {
                 self.revive_inode(inode);
                 if self.orphans.contains(&inode) {
+                    self.set_other_trees(inode, Vec::new());
                     self.set_containing_tree(inode, tree);
                 }
             }

@@ -5,6 +5,7 @@ mod checkpoint_faults;
 mod cleaner;
 mod cleaner_reserve;
 mod creation_lease;
+mod credits;
 mod deletion;
 mod divergent_replicas;
 mod dropped_writes;

@@ -18,7 +18,7 @@ use shinglefs_sim::{Cluster, ClusterOptions, set_tree_quota};
 
 use crate::metadata_drives::{ROOT_GROUP, list_voters};
 
-const EXCEEDED: Result<()> = Err(Error::File(FileError::QuotaExceeded));
+pub const EXCEEDED: Result<()> = Err(Error::File(FileError::QuotaExceeded));
 
 /// Returns a directory on each of three shards, each inside the previous one.
 pub fn start_cluster(seed: u64) -> (Cluster, [InodeId; 3]) {
@@ -53,7 +53,7 @@ pub fn limit_bytes(cluster: &mut Cluster, directory: InodeId, bytes: u64) -> Amo
 }
 
 /// Returns after the other shards have learned of the write.
-fn write_bytes(cluster: &mut Cluster, directory: InodeId, length_bytes: usize) -> Result<()> {
+pub fn write_bytes(cluster: &mut Cluster, directory: InodeId, length_bytes: usize) -> Result<()> {
     let path = create_path(directory, length_bytes);
     let result = cluster.run_on_client(0, async move |client| {
         write_file(&client, &path, &vec![1; length_bytes]).await
@@ -188,14 +188,14 @@ fn buffered_write_of_an_unlinked_file_counts() {
     write_bytes(&mut cluster, directory, 1000).unwrap();
 }
 
-fn set_limit(cluster: &mut Cluster, directory: InodeId, bytes: u64, inode_count: u64) {
+pub fn set_limit(cluster: &mut Cluster, directory: InodeId, bytes: u64, inode_count: u64) {
     let limit = Amount { bytes, inode_count };
     cluster
         .run_on_admin(async move |auditor| set_tree_quota(&auditor.cluster, directory, limit).await)
         .unwrap();
 }
 
-async fn create_file(client: &Client, parent: InodeId, name: &str) -> File {
+pub async fn create_file(client: &Client, parent: InodeId, name: &str) -> File {
     let new_inode = describe_inode(&create_path(parent, name));
     (client.create_file(new_inode, Access::ReadWrite).await).unwrap()
 }
@@ -390,7 +390,7 @@ fn file_leaves_each_tree_with_its_last_link_there() {
         (file, snapshot)
     });
     let trees = [middle, snapshot];
-    get_used_bytes(&mut cluster, trees);
+    assert_eq!(get_used_bytes(&mut cluster, trees), [100, 100]);
     let remove_link = |cluster: &mut Cluster, parent, name| {
         let path = create_path(parent, name);
         (cluster.run_on_client(0, async move |client| {
@@ -400,7 +400,7 @@ fn file_leaves_each_tree_with_its_last_link_there() {
         cluster.run_for(Duration::from_secs(2));
         get_used_bytes(cluster, trees)
     };
-    assert_eq!(remove_link(&mut cluster, snapshot, "link"), [0, 100]);
+    assert_eq!(remove_link(&mut cluster, snapshot, "link"), [100, 100]);
     cluster
         .run_on_client(0, async move |client| {
             remove_path(&client, &create_path(snapshot, "file"), false).await?;
@@ -414,6 +414,60 @@ fn file_leaves_each_tree_with_its_last_link_there() {
         [""; 0]
     );
     cluster.compare_replicas();
+}
+
+#[test]
+fn file_counts_once_for_each_tree_around_its_links() {
+    let (mut cluster, [outer, middle, inner]) = start_cluster(10);
+    let snapshot = cluster.run_on_client(0, async move |client| {
+        let snapshot = create_directory_on(&client, &create_path(outer, "snapshot"), 0).await;
+        let file = create_file(&client, inner, "file").await;
+        link_file(&client, &file, snapshot, "file").await.unwrap();
+        file.write(WritePosition::At(0), &[1; 1000]).await.unwrap();
+        file.close().await.map(|()| snapshot).unwrap()
+    });
+    assert_eq!(get_used_bytes(&mut cluster, [middle, snapshot]), [1000; 2]);
+    assert_eq!(get_used_bytes(&mut cluster, [outer, middle]), [1000; 2]);
+    limit_bytes(&mut cluster, outer, 5000);
+    (0..cluster.options.node_count).for_each(|node| cluster.start_node(node));
+    cluster.run_on_client(0, async move |client| {
+        remove_path(&client, &create_path(snapshot, "file"), false)
+            .await
+            .unwrap();
+        assert_eq!(
+            write_file(&client, &create_path(middle, "new"), &[1]).await,
+            EXCEEDED
+        );
+        assert_eq!(
+            write_file(&client, &create_path(snapshot, "new"), &[1; 1000]).await,
+            Ok(())
+        );
+    });
+    assert_eq!(
+        cluster.run_on_admin(Auditor::check_filesystem).errors,
+        [""; 0]
+    );
+    cluster.compare_replicas();
+}
+
+#[test]
+fn write_waits_for_a_close_that_it_has_overtaken() {
+    let (mut cluster, [outer, middle, inner]) = start_cluster(4);
+    limit_bytes(&mut cluster, outer, 1000);
+    cluster.run_on_client(0, async move |client| {
+        let file = create_file(&client, middle, "").await;
+        file.write(WritePosition::At(0), &[1; 1000]).await.unwrap();
+        file.close().await.unwrap();
+        // The kernel sends the release after `close` has returned.
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(150)).await;
+            drop(file);
+        });
+        assert_eq!(
+            write_file(&client, &create_path(inner, "new"), &[1; 1000]).await,
+            Ok(())
+        );
+    });
 }
 
 #[test]

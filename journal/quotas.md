@@ -1,5 +1,7 @@
 # Quotas
 
+[Credit](credits.md) has since replaced the choices for "Limits across shards" and "Who refuses".
+
 ## Problem
 
 One team could fill the cluster, and `du` needs 46 hours for a billion files. A tree spans shards, a file has no parent pointer, and an inode has no spare byte.

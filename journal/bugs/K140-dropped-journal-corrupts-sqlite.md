@@ -41,3 +41,7 @@ Without the margin, each write to a database or a zip file would take a commit. 
 ## Tests
 
 `K140_dropped_journal_corrupts_sqlite`, `K140_refused_journal_is_dropped_after_spill_error`, `K140_open_file_ignores_new_quota`, `K140_accepted_extension_is_refused`, `K140_overwrite_precedes_buffered_journal`, `K140_busy_log_ignores_new_quota`, `K140_lowered_quota_corrupts_exclusive_database` and `K140_unlocked_file_ignores_first_quota`. `K140_lowered_quota_refuses_extension` is expected to fail.
+
+## Resolution
+
+The sections above describe a4452cf6. [Credit](../credits.md) has replaced all of those rules: no commit is refused, and every `K140_` scenario is strict.

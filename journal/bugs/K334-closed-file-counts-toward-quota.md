@@ -29,3 +29,7 @@ An `EDQUOT` can wait up to 2 s, and such a close takes one keep-alive.
 ## Tests
 
 The simulator's `quota_of_a_closed_unnamed_file_is_available` and `K334_closed_temporary_file_counts`. Both fail without the fix. `K334_temporary_files_delay_other_quota` fails with that attempt.
+
+## Resolution
+
+Before a write is refused, its mount now reports its closes. A refusal also waits 400 ms beside an open file without a name under the same quota, which covers the kernel's late release and another mount's report. A release that takes longer can still be overtaken. Test: the simulator's `write_waits_for_a_close_that_it_has_overtaken`.

@@ -63,3 +63,13 @@ An `EDQUOT` takes a request to each shard, and waits while one has no leader, an
 ## Tests
 
 The simulator's `quotas` tests, those of the state machine, and `tests/regressions/run -k K75_`.
+
+## Resolution
+
+The sections above describe a4452cf6.
+
+- A scan now records every tree in which it finds a file with several links, and the file counts for each. So the other tree needs no news of an unlink. Charging both only during the search was rejected on paper: another shard could spend its allotment before it learned of the charge.
+- `EDQUOT` waits for the whole search, but only if that concerns one of its quotas.
+- A write waits for [credit](../credits.md) before it enters the buffer. A creation that waits for another shard is answered with `QuotaUnconfirmed` within 4 s, and its mount sends it again under a new sequence number, so the window moves on.
+
+It costs a row for each such file, and a rescan after the upgrade, which can raise a tree's usage. A write to such a file is checked only against its newest tree, because an account has one tree.

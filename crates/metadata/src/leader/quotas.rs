@@ -196,6 +196,17 @@ impl ShardLeader {
     }
 
     pub(super) async fn run_quota_exchange(self: Arc<Self>) {
+        // Only the rules before V7 leave quotas without allotments. Their scans recorded one tree for each file.
+        let table = self.get_quota_table();
+        while !table.quotas.is_empty()
+            && table.allotments.is_empty()
+            && self
+                .commit_quota_action(QuotaAction::StartRescan)
+                .await
+                .is_err()
+        {
+            sleep(EXCHANGE_INTERVAL).await;
+        }
         let mut idle_deadline = Instant::now();
         loop {
             if Instant::now() >= idle_deadline || !self.get_quota_table().quotas.is_empty() {

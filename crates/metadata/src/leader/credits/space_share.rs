@@ -1,7 +1,10 @@
 //! Derives a shard's share of the free space from the map leader's summary, so that it takes no request.
 
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, ShardReport};
-use shinglefs_protocol::{MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT, ShardId};
+use shinglefs_protocol::segment::{Segment, Stream};
+use shinglefs_protocol::{
+    BLOCK_PAYLOAD_BYTES, MAX_DATA_COLUMN_COUNT, PARITY_COLUMN_COUNT, ShardId,
+};
 
 /// Within this fraction of the capacity, the cleaner is not trusted to turn garbage into zones. Credit is
 /// then granted only against segments that are writable.
@@ -63,6 +66,34 @@ impl SpaceShare {
             remote_waiting_bytes: sum_others(|report| report.awaited_credit_bytes),
             published_waiting_bytes: published.map_or(0, |report| report.awaited_credit_bytes),
             segment_bytes,
+        }
+    }
+
+    /// Adds the unwritten rest of the shard's open segments, which no other shard can use.
+    pub fn add_open_segments<'a>(
+        &mut self,
+        segments: impl Iterator<Item = &'a Segment>,
+        map: &ClusterMap,
+    ) {
+        let available_bytes = self.available_bytes.unwrap_or(0);
+        if self.deliverable_bytes >= available_bytes.min(self.segment_bytes) {
+            return;
+        }
+        let block_count = map.parameters.column_block_count();
+        let unwritten_bytes: u64 = segments
+            .filter(|segment| matches!(segment.stream, Stream::Bulk(_) | Stream::Packed(_)))
+            .map(|segment| {
+                u64::from(block_count.saturating_sub(segment.committed_block_count))
+                    * u64::from(segment.layout.data_column_count())
+                    * BLOCK_PAYLOAD_BYTES as u64
+            })
+            .sum();
+        for bytes in [
+            &mut self.deliverable_bytes,
+            &mut self.unclaimed_bytes,
+            &mut self.exclusive_bytes,
+        ] {
+            *bytes = available_bytes.min(*bytes + unwritten_bytes);
         }
     }
 

@@ -13,6 +13,7 @@ mod duplicate;
 mod entry;
 mod names;
 mod path_order;
+mod tar_header;
 mod tar_members;
 mod tar_source;
 mod writer;

@@ -1,7 +1,7 @@
 //! Splits a tar stream into members, with their pax records, long names and sparse maps.
 //!
 //! `tar::Archive` ends a pax record at any newline, and ignores global headers and pax sparse
-//! maps, so only the library's header types are used.
+//! maps, so it is not used.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, BufRead, Read};
@@ -9,9 +9,9 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use tar::{EntryType, GnuExtSparseHeader, GnuSparseHeader, Header};
 
-const BLOCK_BYTES: u64 = 512;
+use crate::tar_header::{BLOCK_BYTES, Header, MemberType, SIZE, SPARSE_FILE_SIZE, trim_at_nul};
+
 /// Bounds the memory for one pax header, long name or sparse map.
 const MAX_EXTENSION_BYTES: u64 = 256 << 20;
 
@@ -45,6 +45,7 @@ pub(crate) struct MemberReader<R> {
     stored_ranges: VecDeque<Range<u64>>,
     unread_range: Range<u64>,
     bytes_before_header: u64,
+    has_read_header: bool,
 }
 
 impl<R: BufRead> MemberReader<R> {
@@ -55,23 +56,28 @@ impl<R: BufRead> MemberReader<R> {
             stored_ranges: VecDeque::new(),
             unread_range: 0..0,
             bytes_before_header: 0,
+            has_read_header: false,
         }
     }
 
-    /// Returns `None` at the end of a complete archive.
+    /// Returns `None` at the end of the archive.
     pub fn read_member(&mut self) -> Result<Option<Member>> {
         let (mut records, mut sparse_map) = (BTreeMap::new(), Vec::new());
+        let mut long_names = BTreeMap::new();
         let header = loop {
             let Some(header) = self.read_header()? else {
-                ensure!(records.is_empty(), "its last extended header has no member");
+                ensure!(
+                    records.is_empty() && long_names.is_empty(),
+                    "its last extended header has no member"
+                );
                 return Ok(None);
             };
-            match header.entry_type() {
-                EntryType::XGlobalHeader => {
+            match header.get_type() {
+                MemberType::GlobalRecords => {
                     let data = self.read_extension(&header)?;
                     self.global_records.extend(parse_records(data)?);
                 }
-                EntryType::XHeader => {
+                MemberType::LocalRecords => {
                     for (keyword, value) in parse_records(self.read_extension(&header)?)? {
                         if let b"GNU.sparse.offset" | b"GNU.sparse.numbytes" | b"GNU.sparse.map" =
                             &keyword[..]
@@ -83,54 +89,77 @@ impl<R: BufRead> MemberReader<R> {
                         records.insert(keyword, value);
                     }
                 }
-                entry_type @ (EntryType::GNULongName | EntryType::GNULongLink) => {
-                    let mut name = self.read_extension(&header)?;
-                    name.truncate(name.iter().take_while(|&&byte| byte != 0).count());
-                    let keyword = if entry_type.is_gnu_longname() {
-                        "path"
-                    } else {
-                        "linkpath"
+                member_type @ (MemberType::LongName | MemberType::LongLinkName) => {
+                    let data = self.read_extension(&header)?;
+                    let keyword = match member_type {
+                        MemberType::LongName => "path",
+                        _ => "linkpath",
                     };
-                    records.entry(keyword.into()).or_insert(name);
+                    long_names.insert(keyword.into(), data.slice_ref(trim_at_nul(&data)));
                 }
-                // A volume label.
-                entry_type if entry_type.as_byte() == b'V' => {}
+                MemberType::VolumeLabel => {
+                    self.bytes_before_header = add_padding(header.get_number(SIZE)?)?;
+                    records.clear();
+                    long_names.clear();
+                }
                 _ => break header,
             }
         };
         let mut member = Member {
             header,
-            records: self.global_records.clone(),
+            records: long_names,
             size_bytes: 0,
         };
+        member.records.extend(self.global_records.clone());
         member.records.extend(records);
         member.size_bytes = self.start_content(&member, sparse_map)?;
         Ok(Some(member))
     }
 
+    /// Returns `None` at a block of zeros, or if the stream ends between two members.
     fn read_header(&mut self) -> Result<Option<Header>> {
         let skipped_bytes = std::mem::take(&mut self.bytes_before_header);
-        io::copy(
-            &mut self.reader.by_ref().take(skipped_bytes),
-            &mut io::sink(),
-        )?;
-        let mut header = Header::new_old();
-        self.read_stored(header.as_mut_bytes())?;
-        if header.as_bytes().iter().all(|&byte| byte == 0) {
-            // Two blocks of zeros end an archive.
-            ensure!(!self.reader.fill_buf()?.is_empty(), "it is truncated");
-            for byte in self.reader.by_ref().bytes() {
-                ensure!(byte? == 0, "data follows its end");
-            }
+        let mut skipped = self.reader.by_ref().take(skipped_bytes);
+        ensure!(
+            io::copy(&mut skipped, &mut io::sink())? == skipped_bytes,
+            "it is truncated"
+        );
+        let (header, length_bytes) = self.read_block()?;
+        if length_bytes == 0 {
+            ensure!(self.has_read_header, "it is empty");
+            tracing::warn!("the archive has no end blocks, so it may be truncated after a member");
             return Ok(None);
         }
-        let stored_checksum = header.cksum().ok();
-        header.set_cksum();
-        ensure!(
-            stored_checksum == Some(header.cksum()?),
-            "a header has a wrong checksum"
-        );
+        if header.is_zero() {
+            return self.skip_trailer().map(|()| None);
+        }
+        ensure!(length_bytes == BLOCK_BYTES, "it is truncated");
+        ensure!(header.has_valid_checksum(), "a header has a wrong checksum");
+        self.has_read_header = true;
         Ok(Some(header))
+    }
+
+    /// Also returns the number of bytes that the stream had. Zeros replace the others.
+    fn read_block(&mut self) -> io::Result<(Header, u64)> {
+        let mut block = Header([0; _]);
+        let mut source = self.reader.by_ref().take(BLOCK_BYTES);
+        let length_bytes = io::copy(&mut source, &mut &mut block.0[..])?;
+        Ok((block, length_bytes))
+    }
+
+    /// Consumes the rest of the stream, so that its writer gets no `SIGPIPE`. Writers pad an archive
+    /// with any bytes, but further members must not be dropped silently.
+    fn skip_trailer(&mut self) -> Result<()> {
+        while let (block, 1..) = self.read_block()? {
+            if !block.is_zero() {
+                ensure!(
+                    !block.has_valid_checksum(),
+                    "further members follow its end; import concatenated archives one at a time"
+                );
+                io::copy(&mut self.reader, &mut io::sink())?;
+            }
+        }
+        Ok(())
     }
 
     fn read_stored(&mut self, buffer: &mut [u8]) -> io::Result<()> {
@@ -143,7 +172,7 @@ impl<R: BufRead> MemberReader<R> {
     }
 
     fn read_extension(&mut self, header: &Header) -> Result<Bytes> {
-        let size_bytes = header.entry_size()?;
+        let size_bytes = header.get_number::<u64>(SIZE)?;
         ensure!(
             size_bytes <= MAX_EXTENSION_BYTES,
             "an extended header has {size_bytes} bytes, and the limit is {MAX_EXTENSION_BYTES}"
@@ -156,17 +185,19 @@ impl<R: BufRead> MemberReader<R> {
 
     /// Returns the file's size. `sparse_map` has the offsets and lengths from the pax records.
     fn start_content(&mut self, member: &Member, mut sparse_map: Vec<u64>) -> Result<u64> {
-        use EntryType::{Block, Char, Directory, Fifo, GNUSparse, Link, Symlink};
+        use MemberType::{BlockDevice, CharacterDevice, Directory, Fifo, HardLink, Symlink};
         let header = &member.header;
-        let mut stored_bytes = match (member.get_number("size")?, header.entry_type()) {
+        let mut stored_bytes = match (member.get_number("size")?, header.get_type()) {
+            (_, Symlink | CharacterDevice | BlockDevice | Directory | Fifo) => 0,
             (Some(size_bytes), _) => size_bytes,
-            (None, Link | Symlink | Char | Block | Directory | Fifo) => 0,
-            (None, _) => header.entry_size()?,
+            // Only the pax format can store the content with a hard link.
+            (None, HardLink) => 0,
+            (None, _) => header.get_number(SIZE)?,
         };
         let sparse_size = member.get_number("GNU.sparse.realsize")?;
-        let size_bytes = if header.entry_type() == GNUSparse {
+        let size_bytes = if header.get_type() == MemberType::Sparse {
             sparse_map = self.read_gnu_sparse_map(header)?;
-            header.size()?
+            header.get_number(SPARSE_FILE_SIZE)?
         } else if let Some(size_bytes) = sparse_size.or(member.get_number("GNU.sparse.size")?) {
             match member.get_number("GNU.sparse.major")? {
                 None | Some(0) => {}
@@ -182,33 +213,21 @@ impl<R: BufRead> MemberReader<R> {
             format!("a sparse map does not describe {stored_bytes} stored bytes in a file of {size_bytes}")
         })?;
         self.unread_range = 0..size_bytes;
-        self.bytes_before_header = (stored_bytes.checked_next_multiple_of(BLOCK_BYTES))
-            .with_context(|| format!("size={stored_bytes} is too large"))?;
+        self.bytes_before_header = add_padding(stored_bytes)?;
         Ok(size_bytes)
     }
 
     fn read_gnu_sparse_map(&mut self, header: &Header) -> Result<Vec<u64>> {
-        let header = header
-            .as_gnu()
-            .context("a sparse member has no GNU header")?;
         let mut sparse_map = Vec::new();
-        let mut add_ranges = |ranges: &[GnuSparseHeader]| {
-            for range in ranges.iter().filter(|range| !range.is_empty()) {
-                sparse_map.extend([range.offset()?, range.length()?]);
-            }
+        let mut is_extended = header.read_sparse_entries(&mut sparse_map)?;
+        while is_extended {
             ensure!(
                 size_of_val(&sparse_map[..]) as u64 <= MAX_EXTENSION_BYTES,
                 "a sparse map exceeds {MAX_EXTENSION_BYTES} bytes"
             );
-            Ok(())
-        };
-        add_ranges(&header.sparse)?;
-        let mut is_extended = header.is_extended();
-        while is_extended {
-            let mut extension = GnuExtSparseHeader::new();
-            self.read_stored(extension.as_mut_bytes())?;
-            add_ranges(extension.sparse())?;
-            is_extended = extension.is_extended();
+            let mut extension = Header([0; _]);
+            self.read_stored(&mut extension.0)?;
+            is_extended = extension.read_extension_entries(&mut sparse_map)?;
         }
         Ok(sparse_map)
     }
@@ -252,6 +271,11 @@ impl<R: BufRead> Read for MemberReader<R> {
     }
 }
 
+fn add_padding(size_bytes: u64) -> Result<u64> {
+    (size_bytes.checked_next_multiple_of(BLOCK_BYTES))
+        .with_context(|| format!("size={size_bytes} is too large"))
+}
+
 /// Returns `None` unless the ranges ascend within `size_bytes`, and add up to `stored_bytes`.
 fn list_stored_ranges(
     sparse_map: &[u64],
@@ -272,19 +296,25 @@ fn list_stored_ranges(
     (stored_bytes == 0 && end_offset <= size_bytes).then_some(ranges)
 }
 
-/// Parses records of the form `LENGTH KEYWORD=VALUE\n`. A value may contain any byte.
+/// Parses records of the form `LENGTH KEYWORD=VALUE\n`. A value may contain any byte, and zeros
+/// may follow the last record.
 fn parse_records(mut data: Bytes) -> Result<Vec<(Bytes, Bytes)>> {
     let split_record = |data: &mut Bytes| {
-        let space_index = data.iter().position(|&byte| byte == b' ')?;
-        let length = parse_number(&data[..space_index]).ok()? as usize;
-        let text = data.get(space_index + 1..length)?.strip_suffix(b"\n")?;
+        let mut fields = data.trim_ascii_start().split(u8::is_ascii_whitespace);
+        let digits = fields.next()?;
+        let length = parse_number(digits).ok()? as usize;
+        let text = data
+            .get(..length)?
+            .trim_ascii_start()
+            .strip_prefix(digits)?;
+        let text = text.strip_suffix(b"\n")?.trim_ascii_start();
         let (keyword, value) = text.split_at(text.iter().position(|&byte| byte == b'=')?);
         let record = (data.slice_ref(keyword), data.slice_ref(&value[1..]));
         *data = data.slice(length..);
         Some(record)
     };
     let mut records = Vec::new();
-    while !data.is_empty() {
+    while data.first().is_some_and(|&byte| byte != 0) {
         records.push(split_record(&mut data).context("a pax record is malformed")?);
     }
     Ok(records)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::io::{self, BufReader, Read};
+use std::io::{BufReader, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -14,15 +14,18 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use percent_encoding::percent_decode;
 use shinglefs_protocol::file::{FileKind, Timestamp};
-use tar::EntryType;
 use tokio::sync::mpsc::Sender;
 use tokio::task::spawn_blocking;
 
 use crate::entry::{
     BUFFERED_CHUNK_COUNT, CHUNK_BYTES, Content, EntryAttributes, FileContent, SourceEntry,
 };
+use crate::tar_header::{GID, MODE, MODIFICATION_TIME, MemberType, UID};
 use crate::tar_members::{Member, MemberReader};
 use crate::{create_channel, read_next_chunk};
+
+/// Linux has no other mode for a symbolic link, although the archives of other systems do.
+const SYMLINK_MODE: u16 = 0o777;
 
 /// An invalid entry yields an error and is skipped. An invalid archive also ends the stream.
 pub fn read_archive(reader: impl Read + Send + 'static) -> impl Stream<Item = Result<SourceEntry>> {
@@ -71,8 +74,8 @@ fn describe_entry(member: &Member, file_content: FileContent) -> Result<SourceEn
         .get_record("GNU.sparse.name")
         .or(member.get_record("path"))
     {
-        Some(name) => name[..].into(),
-        None => member.header.path_bytes(),
+        Some(name) => name.to_vec(),
+        None => member.header.get_name(),
     };
     let path =
         normalize_path(OsStr::from_bytes(&name).as_ref()).context("cannot import a member")?;
@@ -89,10 +92,7 @@ fn describe_entry(member: &Member, file_content: FileContent) -> Result<SourceEn
 fn describe_content(member: &Member, name: &[u8], file_content: FileContent) -> Result<Content> {
     let header = &member.header;
     let create_device = |kind| -> Result<_> {
-        let (major, minor) = (
-            header.device_major()?.unwrap_or(0),
-            header.device_minor()?.unwrap_or(0),
-        );
+        let (major, minor) = header.get_device_numbers()?;
         Ok(Content::Node {
             kind,
             device_number: rustix::fs::makedev(major, minor).try_into()?,
@@ -100,37 +100,35 @@ fn describe_content(member: &Member, name: &[u8], file_content: FileContent) -> 
     };
     let get_target = || {
         (member.get_record("linkpath").cloned())
-            .or_else(|| Some(header.link_name_bytes()?.into_owned().into()))
+            .or_else(|| Some(Bytes::copy_from_slice(header.get_link_name())))
+            .filter(|target| !target.is_empty())
             .context("the link has no target")
     };
-    Ok(match header.entry_type() {
-        EntryType::Directory => Content::Directory,
-        EntryType::Regular if name.ends_with(b"/") => Content::Directory,
-        // A directory of an incremental archive.
-        other if other.as_byte() == b'D' => Content::Directory,
-        EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
-            Content::File(file_content)
-        }
-        EntryType::Symlink => Content::Symlink {
+    Ok(match header.get_type() {
+        MemberType::Directory | MemberType::DumpDirectory => Content::Directory,
+        // The v7 format has no type for a directory.
+        MemberType::Regular if name.ends_with(b"/") => Content::Directory,
+        MemberType::Regular | MemberType::Sparse => Content::File(file_content),
+        MemberType::Symlink => Content::Symlink {
             target: get_target()?,
         },
-        EntryType::Link => Content::HardLink {
+        MemberType::HardLink => Content::HardLink {
             target: normalize_path(OsStr::from_bytes(&get_target()?).as_ref())?,
         },
-        EntryType::Fifo => Content::Node {
+        MemberType::Fifo => Content::Node {
             kind: FileKind::Fifo,
             device_number: 0,
         },
-        EntryType::Char => create_device(FileKind::CharacterDevice)?,
-        EntryType::Block => create_device(FileKind::BlockDevice)?,
+        MemberType::CharacterDevice => create_device(FileKind::CharacterDevice)?,
+        MemberType::BlockDevice => create_device(FileKind::BlockDevice)?,
         other => bail!("the entry type {other:?} is not supported"),
     })
 }
 
 fn describe_attributes(member: &Member) -> Result<EntryAttributes> {
     let header = &member.header;
-    let get_id = |keyword, header_id: io::Result<u64>| {
-        let id = member.get_number(keyword)?.map_or(header_id, Ok)?;
+    let get_id = |keyword, field| {
+        let id = (member.get_number(keyword)?).map_or_else(|| header.get_number(field), Ok)?;
         // The kernel treats `u32::MAX` as no id, and refuses changes to an inode that has it.
         ensure!(
             id < u32::MAX.into(),
@@ -170,15 +168,15 @@ fn describe_attributes(member: &Member) -> Result<EntryAttributes> {
         };
         xattrs.insert(name, value);
     }
-    Ok(EntryAttributes {
-        mode: header.mode()? as u16 & 0o7777,
-        uid: get_id("uid", header.uid())?,
-        gid: get_id("gid", header.gid())?,
+    let mut attributes = EntryAttributes {
+        mode: header.get_number::<i64>(MODE)? as u16 & 0o7777,
+        uid: get_id("uid", UID)?,
+        gid: get_id("gid", GID)?,
         access_time: get_time("atime")?,
         modification_time: match get_time("mtime")? {
             Some(time) => time,
             None => Timestamp {
-                seconds: header.mtime()? as i64,
+                seconds: header.get_number(MODIFICATION_TIME)?,
                 nanoseconds: 0,
             },
         },
@@ -188,7 +186,11 @@ fn describe_attributes(member: &Member) -> Result<EntryAttributes> {
         member
             .get_record("SCHILY.acl.access")
             .map_or(&[], |text| &text[..]),
-    ))
+    );
+    if header.get_type() == MemberType::Symlink {
+        attributes.mode = SYMLINK_MODE;
+    }
+    Ok(attributes)
 }
 
 /// GNU tar encodes only `%` and `=` in an attribute's name, and Python's `tarfile` nothing.

@@ -559,9 +559,9 @@ impl DriveService {
             };
             let header = self.read_header(zone, class).await?;
             let mut state = self.shared.state.lock();
-            let entry = state.zones.get_entry_mut(zone);
+            let entry = state.zones.get_entry(zone);
             if entry.generation == generation && !entry.is_header_loaded {
-                (entry.header, entry.is_header_loaded) = (header, true);
+                state.zones.set_header(zone, header);
             }
         }
     }

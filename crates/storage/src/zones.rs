@@ -110,6 +110,8 @@ pub(crate) struct ZoneTable {
     entries: Vec<ZoneEntry>,
     /// Low zone numbers are on the outer tracks.
     empty_zones: BTreeSet<ZoneId>,
+    /// The zones whose header is in memory and has an allocation of term 0.
+    metadata_copy_zones: BTreeSet<ZoneId>,
     slot_holders: BTreeSet<ZoneId>,
     slot_count: u32,
     usable_zone_count: u32,
@@ -131,6 +133,7 @@ impl ZoneTable {
             drive,
             entries: vec![ZoneEntry::new(ZoneState::Offline, 0); zone_count as usize],
             empty_zones: BTreeSet::new(),
+            metadata_copy_zones: BTreeSet::new(),
             slot_holders: BTreeSet::new(),
             slot_count,
             usable_zone_count: 0,
@@ -161,8 +164,18 @@ impl ZoneTable {
     fn replace_entry(&mut self, zone: ZoneId, state: ZoneState) {
         let entry = self.get_entry_mut(zone);
         *entry = ZoneEntry::new(state, entry.generation.wrapping_add(1));
+        self.metadata_copy_zones.remove(&zone);
         if state == ZoneState::Empty {
             self.empty_zones.insert(zone);
+        }
+    }
+
+    /// `header` is `None` if the zone has no valid one.
+    pub fn set_header(&mut self, zone: ZoneId, header: Option<ZoneHeader>) {
+        let entry = self.get_entry_mut(zone);
+        (entry.header, entry.is_header_loaded) = (header, true);
+        if header.is_some_and(|header| header.allocation.term() == 0) {
+            self.metadata_copy_zones.insert(zone);
         }
     }
 
@@ -268,9 +281,8 @@ impl ZoneTable {
         }
         let zone = (self.select_zone(request)).ok_or(Error::NoEmptyZone { drive })?;
         self.empty_zones.remove(&zone);
-        let entry = self.get_entry_mut(zone);
-        entry.state = ZoneState::Open;
-        entry.header = Some(header);
+        self.get_entry_mut(zone).state = ZoneState::Open;
+        self.set_header(zone, Some(header));
         self.slot_holders.insert(zone);
         if self.recent_binds.len() == REMEMBERED_BIND_COUNT {
             self.recent_binds.pop_front();
@@ -344,6 +356,7 @@ impl ZoneTable {
             empty_zone_count: self.count_empty_zones(),
             is_filesystem_full: self.is_filesystem_full,
             reserved_zone_count: self.get_reserved_zone_count(AllocationClass::Foreground),
+            metadata_copy_zone_count: self.metadata_copy_zones.len() as u32,
             open_zone_count: self.slot_holders.len() as u32,
             foreground_open_zone_limit: self.get_slot_limit(AllocationClass::Foreground),
             refused_bind_count: self.refused_bind_count,

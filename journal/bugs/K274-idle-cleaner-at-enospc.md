@@ -1,4 +1,4 @@
-# K274: ENOSPC beside an idle cleaner (partly open)
+# K274: ENOSPC beside an idle cleaner
 
 ## Found by
 
@@ -30,7 +30,7 @@ An open segment of the oldest generation is never a victim either, even without 
 
 The trash in such a segment is released earlier.
 
-## What stays open
+## The remainder
 
 A segment belongs to one shard, so each shard with a live byte keeps one, whose tail no other shard can use. That takes over a tenth of the capacity only with fewer than ten segments per shard. Sharing a segment needs another stored format, and was not tried.
 
@@ -42,7 +42,20 @@ Seed 10600274 of 676ce60a gets `ENOSPC` with 924 kB or 12% available, on four sh
 | 0.6 MB | 31 sealed segments, 85 to 97% live | A copy would free less than one row, which is a seventh of such a segment |
 | 0.1 MB | The writers' open segment of the oldest generation, fully written and half live | It is no victim until it is sealed. No fix was tried |
 
+## Fix of the remainder
+
+All three rows are space that no copy can return, like the rounding to blocks of another filesystem. The wrong answer was that `statfs` showed it as available. Each survey now measures it, and it is [part of the reserve](../enospc.md).
+A waiting writer makes its shard clean any amount of garbage at every fill level.
+
+| Other option | Why not |
+|---|---|
+| Refuse a shard count above a tenth of the segment count | Lost drives reach the same state later, and padding is not covered |
+| Reserve one segment per shard, always | 12% of the simulator's smallest clusters, of which half is usable |
+| Copy an idle shard's last bytes to a 1+2 segment | Saves 0.7 segments per shard, which matters on no real cluster, and needs a rule against converting them back |
+
+Twelve shards on 31 segments thus still store little more than half of the capacity, and `df` says so beforehand.
+
 ## Tests
 
 `empty_open_segments_are_freed_for_a_writer_of_another_shard`, `less_than_a_segment_of_garbage_is_reclaimed_while_much_space_is_available`, and the scenario `K274_empty_open_segments_cause_enospc`.
-`K274_idle_shards_each_hold_a_segment` is an expected failure. The seed was not replayed, since it reaches that state only with its own commit.
+`available_bytes_exclude_the_segments_of_idle_shards` and `K274_idle_shards_each_hold_a_segment` compare what fits with what `statfs` showed. The latter used to demand 75% of the capacity. The seed was not replayed, since it reaches that state only with its own commit.

@@ -16,16 +16,18 @@ Any number of shared nodes made a segment merely degraded, which the check takes
 
 The survey counts all intact columns of a node as one. Such a segment is then unprotected, and `maintenance on` is refused. The moved drive is still accepted, since its columns are better readable than lost.
 
+Its repair is urgent, like that of two lost columns: it has its own queue, ignores `repair_bytes_per_second`, preempts a running move and yields to no writer.
+
 ## Cost
 
-None.
+A moved drive causes a burst of urgent repair, of up to its size.
 
-## Why it stays open
+## What no protocol can avoid
 
 The columns share a host from the moment the drive is attached, before any software can act. Refusing the drive leaves the segment with one column less, and the failure of that host
 and one other still erases three: in a run of the scenario in which the new node did not use the drive, all 20 files were unreadable too.
-Only a drain before the move avoids it. `K96_moved_drive_shares_node_until_repair` shows the interval until repair.
+Only a drain before the move avoids it. `K96_moved_drive_shares_node_until_repair` shows the interval until repair, in which the move and two failures are three faults.
 
 ## Tests
 
-`survey_counts_columns_on_one_node_as_one`, with `maintenance_is_refused_while_segments_have_no_redundancy`.
+`repair_of_two_columns_on_one_node_is_urgent`, `K96_columns_on_one_node_get_urgent_repair`, and `survey_counts_columns_on_one_node_as_one` with `maintenance_is_refused_while_segments_have_no_redundancy`.

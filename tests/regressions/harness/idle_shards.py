@@ -8,7 +8,7 @@ from harness.files import MIB, write_file
 from harness.scenario import IS_CONTROL, run_scenario
 from harness.shards import create_shard_directories
 
-SHARD_COUNT, FILL_FRACTION = 12, 0.75
+SHARD_COUNT, FILL_FRACTION, SEGMENT_BYTES = 12, 0.75, 8 * MIB
 
 
 def check_fill(cluster, are_files_removed):
@@ -27,9 +27,17 @@ def check_fill(cluster, are_files_removed):
         for path in paths[1:] if are_files_removed else ():
             os.unlink(path)
     data, capacity_bytes = os.urandom(2 * MIB), cluster.get_status()["capacity_bytes"]
-    for index in range(int(FILL_FRACTION * capacity_bytes / len(data))):
+    expected_bytes = FILL_FRACTION * capacity_bytes
+    if not (IS_CONTROL or are_files_removed):
+        status = os.statvfs(cluster.mounts[0])
+        # The other shards keep one segment each, and `statfs` is exact to one segment.
+        expected_bytes = max(
+            expected_bytes - (SHARD_COUNT - 1) * SEGMENT_BYTES,
+            status.f_bavail * status.f_frsize - SEGMENT_BYTES,
+        )
+    for index in range(int(expected_bytes / len(data))):
         if (outcome := get_outcome(write_file, f"{paths[0]}-{index}", data)) != "ok":
-            return f"{outcome} at {index * len(data) / capacity_bytes:.0%} full"
+            return f"{outcome} at {index * len(data)} of {expected_bytes:.0f} bytes"
 
 
 def run_fill_scenario(are_files_removed):

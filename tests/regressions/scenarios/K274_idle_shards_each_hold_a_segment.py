@@ -1,6 +1,5 @@
-# Expected: failure
 """Eleven shards each hold one of the cluster's 31 segments for a file of one byte. A writer on the
-twelfth then gets ENOSPC below 75% full.
+twelfth then gets ENOSPC although `statfs` has shown the space.
 
 --control writes nothing on the other shards.
 """

@@ -1,6 +1,6 @@
 """Data fills the smaller of unequal racks, so the loss of the largest would lose data. `status` and
-`fsck` must say so, and pass again after a deletion. The racks are assigned after the writes, because
-no write exceeds the rack limit.
+`fsck` must say so, and pass again after a deletion. The racks are assigned after the writes,
+because no write exceeds the rack limit.
 
 --control fills only a third of the capacity.
 """

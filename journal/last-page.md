@@ -35,6 +35,10 @@ The second row explains the unknown causes of K331 and K362: the mount could for
 
 That error needs another mount's growth, one of those fallbacks, and a write-back before the page is dropped.
 
+The first version gave it to a single mount that extended a file with `ftruncate` beside processes that followed its size (`K276_stored_zeros_after_extension_fail`, 4 of 4 runs).
+A follower raised the size before the kernel had applied the reply, so the padded page stayed; a raise now drops it. In 2 of 6 runs the error remained, after a stall of 1 s, presumably of a fill that
+waited for a lock whose holder waited for that fill. A fill now neither waits nor becomes padding unless another mount has changed the file.
+
 Deleted: the version 0 that forced a merge, in two places; the end of cached writes since the last fill; the rest of a short write-back as padding; the second drop after a raise; and a truncation's raise to a reported size.
 A short write-back now replaces only its own bytes of the base, which is all of K330.
 

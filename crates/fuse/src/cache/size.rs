@@ -38,7 +38,7 @@ const MAX_WAKE_UP_DELAY: Duration = Duration::from_secs(1);
 /// waits for a lock that the kernel holds for the waiting request.
 pub const SIZE_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the wait of a request without the inode's lock for a reply that could discard stores.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A request can be on its way to the mount during fewer polls.
 const DEADLOCK_POLL_COUNT: u32 = 5;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -197,6 +197,12 @@ impl PageCache {
             self.wait_for_reply(reply_timeout, is_smaller).await;
         }
         self.drop_padding(padding_offset..size_bytes).await?;
+        // After this raise, a truncation in progress would find its size unchanged, and keep the padded page.
+        for offset in self.size_changes.zeroings.list_start_offsets() {
+            if offset < padding_offset {
+                self.drop_pages(offset..offset + 1).await?;
+            }
+        }
         self.wait_for_readers(size_bytes, None).await;
         let (cache, token) = (self.clone(), self.size_changes.raises.token());
         run_kernel_call(move || {
@@ -266,7 +272,7 @@ impl PageCache {
         self.wait_for_unblocked_changes(&self.size_changes.raises)
             .await;
         self.drop_truncated_page(target.size_bytes).await;
-        let lowering = self.send_lowering_target(&file, target.size_bytes);
+        let lowering = self.send_lowering_target(&file, &target);
         let result = timeout(3 * SIZE_CHANGE_TIMEOUT, lowering).await;
         let is_lowered = matches!(result, Ok(Ok(())));
         if !is_lowered {
@@ -298,19 +304,22 @@ impl PageCache {
     /// Call it before the reply to a truncation, which no raise to an older size may follow.
     pub async fn record_truncation(self: &Arc<Self>, attributes: &Attributes) {
         let size_bytes = attributes.size_bytes;
-        let (old_size_bytes, has_padded_page) = {
+        let (new_range, old_version, padded_zeroing) = {
             let mut state = self.state.lock();
-            let old_size_bytes = state.stable_size.get_admitted_size();
-            let has_padded_page = state.has_padded_page();
+            let new_range = state.stable_size.get_admitted_size()..size_bytes;
+            let old_version = state.get_newest_version();
+            let zeroing = (state.has_padded_page() && !new_range.is_empty()).then(|| {
+                (self.size_changes.zeroings).add_zeroing(new_range.clone(), old_version, true)
+            });
             state.record_truncation(size_bytes, attributes.data_version);
-            (old_size_bytes, has_padded_page)
+            (new_range, old_version, zeroing)
         };
         self.drop_truncated_page(size_bytes).await;
         // A dirty page cannot be dropped before the reply. The kernel drops it if that changes its size.
-        if size_bytes > old_size_bytes {
+        if !new_range.is_empty() {
             let raise = timeout(LOCKED_PAGE_TIMEOUT, self.prepare_extension(size_bytes));
-            if has_padded_page || !matches!(raise.await, Ok(Ok(()))) {
-                self.expect_zeroing(old_size_bytes..size_bytes);
+            if padded_zeroing.is_some() || !matches!(raise.await, Ok(Ok(()))) {
+                self.expect_zeroing_after(new_range, old_version);
             }
         }
         self.racing_requests.record_reply();
@@ -405,7 +414,7 @@ impl PageCache {
 
     /// Repeats the lowering until the kernel has its target.
     async fn send_lowering_target(
-        &self, file: &LoopbackFile, target_bytes: u64,
+        &self, file: &LoopbackFile, target: &Attributes,
     ) -> RequestResult<()> {
         // This also caches the file's path, whose first lookup would block all others.
         let size_bytes = file.get_size().await?;
@@ -415,7 +424,11 @@ impl PageCache {
         let start_attempt = || {
             let (file, invalidation) =
                 (file.clone(), self.racing_requests.record_invalidation(0..0));
-            let zeroing = (self.size_changes.zeroings).add_zeroing(target_bytes..u64::MAX, false);
+            let zeroing = (self.size_changes.zeroings).add_zeroing(
+                target.size_bytes..u64::MAX,
+                target.data_version,
+                false,
+            );
             self.size_changes.lowerings.spawn(async move {
                 let (_invalidation, _zeroing) = (invalidation, zeroing);
                 file.lower_size().await

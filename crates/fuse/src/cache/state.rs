@@ -196,6 +196,10 @@ impl CacheState {
         (!range.is_empty() && !is_outdated).then_some(range)
     }
 
+    pub fn get_newest_version(&self) -> u64 {
+        self.newest_version
+    }
+
     pub fn has_padded_page(&self) -> bool {
         self.padding_offset < self.padding_end_offset
     }

@@ -21,7 +21,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::cache::cached_writes::LOCKED_PAGE_TIMEOUT;
 use crate::cache::pages::PageCache;
-use crate::cache::size::{InodeLock, POLL_INTERVAL, PREEMPTION_DELAY, SIZE_CHANGE_TIMEOUT};
+use crate::cache::size::{
+    InodeLock, POLL_INTERVAL, PREEMPTION_DELAY, REPLY_TIMEOUT, SIZE_CHANGE_TIMEOUT,
+};
 use crate::context::callers::SLEEP_TIMEOUT;
 use crate::convert::RequestResult;
 use crate::kernel::loopback::{HeldInodeLock, LoopbackFile};
@@ -30,6 +32,8 @@ use crate::kernel::loopback::{HeldInodeLock, LoopbackFile};
 #[derive(Clone)]
 struct Zeroing {
     range: Range<u64>,
+    /// The file had no bytes in `range` at this version, or the call removes them.
+    data_version: u64,
     /// Whether it usually ends without waiting for a fill.
     is_awaitable: bool,
     end: CancellationToken,
@@ -40,15 +44,22 @@ pub struct PendingZeroings(parking_lot::Mutex<Vec<Zeroing>>);
 
 impl PendingZeroings {
     /// Drop the result once the call can zero no further page.
-    pub fn add_zeroing(&self, range: Range<u64>, is_awaitable: bool) -> DropGuard {
+    pub fn add_zeroing(
+        &self, range: Range<u64>, data_version: u64, is_awaitable: bool,
+    ) -> DropGuard {
         let (mut zeroings, end) = (self.0.lock(), CancellationToken::new());
         zeroings.retain(|zeroing| !zeroing.end.is_cancelled());
         zeroings.push(Zeroing {
             range,
+            data_version,
             is_awaitable,
             end: end.clone(),
         });
         end.drop_guard()
+    }
+
+    pub fn list_start_offsets(&self) -> Vec<u64> {
+        Vec::from_iter((self.list_zeroings().iter()).map(|zeroing| zeroing.range.start))
     }
 
     fn list_zeroings(&self) -> Vec<Zeroing> {
@@ -65,6 +76,8 @@ pub struct Growth {
     old_size_bytes: Option<u64>,
     /// Set if the inode's lock is not held, so that a write may be zeroing from the old size.
     unlocked_range: Option<(Range<u64>, DropGuard)>,
+    /// The newest version that the kernel was told before.
+    data_version: u64,
     _lock: Option<HeldInodeLock>,
     /// What the rest of the request can assume.
     pub inode_lock: InodeLock,
@@ -82,7 +95,8 @@ impl Drop for Growth {
             self.cache.state.lock().stable_size.limit_size(size_bytes);
         }
         if let Some((range, _)) = &self.unlocked_range {
-            self.cache.expect_zeroing(range.clone());
+            self.cache
+                .expect_zeroing_after(range.clone(), self.data_version);
         }
     }
 }
@@ -120,14 +134,19 @@ impl PageCache {
             state.stable_size.admit_size(range.end);
         }
         let is_safe = !state.is_mappable() || matches!(inode_lock, InodeLock::Held);
+        let data_version = state.get_newest_version();
         let add_zeroing = |range: Range<u64>| {
             let zeroings = &self.size_changes.zeroings;
-            (range.clone(), zeroings.add_zeroing(range, false))
+            (
+                range.clone(),
+                zeroings.add_zeroing(range, data_version, false),
+            )
         };
         Growth {
             cache: self.clone(),
             old_size_bytes: range.as_ref().map(|range| range.start),
             unlocked_range: range.filter(|_| !is_safe).map(add_zeroing),
+            data_version,
             _lock: lock,
             inode_lock,
         }
@@ -176,10 +195,19 @@ impl PageCache {
 
     /// Records that the present holder of the inode's lock may zero `range`.
     pub fn expect_zeroing(self: &Arc<Self>, range: Range<u64>) {
+        let data_version = self.state.lock().get_newest_version();
+        self.expect_zeroing_after(range, data_version);
+    }
+
+    /// Does the same for the changes after `data_version`.
+    pub fn expect_zeroing_after(self: &Arc<Self>, range: Range<u64>, data_version: u64) {
         if self.state.lock().is_mappable()
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
-            let zeroing = self.size_changes.zeroings.add_zeroing(range, true);
+            let zeroing = self
+                .size_changes
+                .zeroings
+                .add_zeroing(range, data_version, true);
             let cache = self.clone();
             runtime.spawn(async move {
                 cache.wait_for_inode_lock().await;
@@ -211,13 +239,18 @@ impl PageCache {
         }
         if let Some(end_offset) = find_data_end(&(confirmed_bytes..admitted_bytes)) {
             let confirmation = Box::pin(self.confirm_size(end_offset));
-            if !matches!(timeout(SIZE_CHANGE_TIMEOUT, confirmation).await, Ok(Ok(()))) {
+            if !matches!(timeout(REPLY_TIMEOUT, confirmation).await, Ok(Ok(()))) {
                 self.start_invalidation(mark_padding(confirmed_bytes));
             }
         }
         let mut zeroings = self.size_changes.zeroings.list_zeroings();
         zeroings.retain(|zeroing| find_data_end(&zeroing.range).is_some());
         for zeroing in zeroings {
+            // This mount's own bytes in that range follow the call, or are stores that race with it.
+            let is_remote = (self.client).has_remote_change(self.inode, zeroing.data_version);
+            if timeout(SIZE_CHANGE_TIMEOUT, Box::pin(is_remote)).await == Ok(false) {
+                continue;
+            }
             // After a timeout, the call is probably waiting for this page.
             if !zeroing.is_awaitable
                 || (timeout(SIZE_CHANGE_TIMEOUT, zeroing.end.cancelled()).await).is_err()
@@ -237,7 +270,7 @@ impl PageCache {
         let Some(file) = LoopbackFile::find(self).await else {
             return Ok(());
         };
-        let (epoch, mut is_raising) = (self.state.lock().stable_size.get_epoch(), false);
+        let (epoch, mut raised_bytes) = (self.state.lock().stable_size.get_epoch(), 0);
         loop {
             let size_bytes = file.get_size().await?;
             let admitted_bytes = {
@@ -249,7 +282,7 @@ impl PageCache {
                 return Ok(());
             } else if admitted_bytes < end_offset {
                 return Err(fuser::Errno::ESTALE.into());
-            } else if std::mem::replace(&mut is_raising, true) {
+            } else if std::mem::replace(&mut raised_bytes, admitted_bytes) == admitted_bytes {
                 sleep(POLL_INTERVAL).await;
                 continue;
             }

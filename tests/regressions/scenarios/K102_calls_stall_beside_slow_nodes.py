@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: took .*, expected at most 5s
 """At 45% full, beside two slow or flapping nodes, a call of the fault test takes over 5 s."""
 
 import subprocess

@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: ^\(seconds, call, result\): \[(\([\d.]+, '\w+', 'ok'\),? ?)+]$
 """At 88% full, with two nodes that are paused for 9.5 s of every 10 s, writing one small file takes
 over the promised 5 s. The control pauses no node.
 """

@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: ^checkpoints took
 """At 85% full, two nodes are killed during every second checkpoint, and restarted after it. The
 cleaner falls behind, so the checkpoints without a fault slow down too.
 

@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: ^the voters changed \d+ times
 """A node without replicas is up, but its links to the leaders of the shards are broken. The
 balancer evicts voters in order to fill it, so they move between the other nodes without end.
 

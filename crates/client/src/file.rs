@@ -14,7 +14,7 @@ use shinglefs_session::OpenHandle;
 
 use crate::open_inodes::OpenInode;
 use crate::write::{DroppedWrites, ErrorReport, FileBuffer, WriteCharge};
-use crate::{Client, NewInode, WritePosition};
+use crate::{Client, NewInode, RangeLease, WritePosition};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -29,7 +29,7 @@ pub struct File {
     pub(crate) is_closed: AtomicBool,
     access: Access,
     /// Unlike the inode's, it has this handle's sticky error.
-    buffer: FileBuffer,
+    pub(crate) buffer: FileBuffer,
     has_written: AtomicBool,
 }
 
@@ -80,8 +80,14 @@ impl Client {
     /// An empty name creates a file with no link, to which [`Client::create_link`] can add one.
     pub async fn create_file(&self, new_inode: NewInode, access: Access) -> Result<File> {
         let request = new_inode.into_request(FileKind::Regular)?;
+        let (sessions, mut writer_sessions) = (&self.state.sessions, Vec::new());
+        if access == Access::ReadWrite {
+            sessions.wait_for_session(request.parent.shard()).await;
+            writer_sessions = sessions.list_sessions();
+        }
+        let creation_time = self.state.pipeline.begin_creation();
         let (handle, CreatedFile { entry, credit }) =
-            self.state.sessions.create_file(request).await?;
+            sessions.create_file(request, &writer_sessions).await?;
         let page = ExtentPage {
             attributes: self.record_created_entry(&entry),
             lifetime: entry.lifetime,
@@ -92,6 +98,13 @@ impl Client {
         };
         let file = self.create_handle(handle, &page, access);
         file.inode.extent_cache.lock().insert_page(0, page, 0);
+        let shard = entry.attributes.inode.shard();
+        if let Some(&session) = writer_sessions
+            .iter()
+            .find(|session| session.shard() == shard)
+        {
+            file.buffer.add_creator_leases(session, creation_time);
+        }
         if let Some(credit) = credit {
             file.inode.credit.add_credit(credit, 0);
         }
@@ -156,12 +169,28 @@ impl File {
         .await
     }
 
+    /// Does what [`File::write_owned`] does, under the `lease` of [`File::lease_write`].
+    pub async fn write_leased(
+        &self,
+        lease: RangeLease,
+        position: WritePosition,
+        data: Bytes,
+    ) -> Result<()> {
+        let _charge = self.prepare_write(position, data.len() as u64).await?;
+        let result = self.buffer.write_owned(position, data).await;
+        drop(lease);
+        result
+    }
+
     async fn run_write<F: Future<Output = Result<()>>>(
         &self,
         position: WritePosition,
         length_bytes: usize,
         write: impl FnOnce() -> F,
     ) -> Result<()> {
+        self.check_write(position, length_bytes as u64)?;
+        self.inode.confirm_locks().await?;
+        let _lease = self.lease_write(position, length_bytes as u64, None).await;
         let _charge = self.prepare_write(position, length_bytes as u64).await?;
         write().await
     }
@@ -175,6 +204,7 @@ impl File {
         if self.inode.find_unconfirmed_session().is_some() {
             return None;
         }
+        let _lease = self.try_lease_write(position, data.len() as u64, None)?;
         let _charge = self.inode.try_take_credit(data.len() as u64)?;
         self.buffer.try_write(position, data)
     }
@@ -245,6 +275,11 @@ impl File {
     fn access_dropped_writes<T>(&self, access: impl FnOnce(&mut DroppedWrites) -> T) -> T {
         let pipeline = &self.inode.client.state.pipeline;
         (pipeline.access_dropped_writes(self.inode.id, access)).expect("the file is open")
+    }
+
+    /// Returns the ranges with data that other mounts may have committed after `data_version`.
+    pub async fn list_remote_ranges(&self, data_version: u64) -> Result<Vec<Range<u64>>> {
+        self.buffer.list_remote_ranges(data_version).await
     }
 
     /// Whether only this mount's writes changed the file between two data versions. It may flush.

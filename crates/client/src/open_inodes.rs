@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::file::{Attributes, Timestamp};
+use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_session::{ChangeClock, FileCredit, OpenHandle};
 use tokio::time::Instant;
@@ -36,8 +36,6 @@ pub(crate) struct OpenInode {
     pub mapped_pages: MappedPages,
     pub has_small_read_cache: AtomicBool,
     pub credit: FileCredit,
-    /// The change time of a committed state whose modification time supersedes no buffered write.
-    pub checked_change_time: Mutex<Timestamp>,
     is_writable: AtomicBool,
     /// Keeps the inode alive on its shard after its last link is removed.
     pub handle: OpenHandle,
@@ -84,7 +82,6 @@ impl Client {
                 mapped_pages: MappedPages::default(),
                 has_small_read_cache: AtomicBool::new(false),
                 credit: self.state.sessions.open_file_credit(id.shard()),
-                checked_change_time: Mutex::new(attributes.change_time),
                 is_writable: AtomicBool::new(false),
                 handle,
             }),

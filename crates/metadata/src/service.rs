@@ -7,8 +7,7 @@ use parking_lot::RwLock;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::file::{
-    ChangeRange, CommitWrites, Conditional, CreateInode, CreateLink, RemoveEntry, RenameEntry,
-    SetXattr,
+    CommitWrites, Conditional, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetXattr,
 };
 use shinglefs_protocol::session::{Mutation, RequestId, SessionRequest, ShardRequest};
 use shinglefs_protocol::{Error, GroupId, Result, ShardId};
@@ -130,7 +129,7 @@ impl MetadataService {
 
     fn add_operation<M: Mutation>(self: &Arc<Self>, router: &mut Router, wrap: fn(M) -> Operation) {
         self.add_mutation(router, move |leader, id, request| {
-            leader.change_namespace(id, wrap(request), Vec::new())
+            leader.change_namespace(id, wrap(request), Vec::new(), &[])
         });
     }
 
@@ -148,9 +147,10 @@ impl MetadataService {
         self.add_route(router, ShardLeader::read_symlink);
         self.add_route(router, ShardLeader::open_file);
         self.add_route(router, ShardLeader::get_extents);
-        self.add_route(router, ShardLeader::list_data_changes);
+        self.add_route(router, ShardLeader::exchange_leases);
+        self.add_route(router, ShardLeader::find_changed_ranges);
+        self.add_route(router, ShardLeader::list_newer_ranges);
         self.add_route(router, ShardLeader::get_xattrs);
-        self.add_route(router, ShardLeader::find_superseding_time);
         self.add_route(router, ShardLeader::find_lock_conflict);
         self.add_route(router, ShardLeader::announce_close);
         self.add_operation::<CreateInode>(router, Operation::Create);
@@ -160,17 +160,21 @@ impl MetadataService {
         self.add_operation::<RenameEntry>(router, Operation::Rename);
         self.add_mutation(router, |leader, id, removal: Conditional<RemoveEntry>| {
             let operation = Operation::Remove(removal.request);
-            leader.change_namespace(id, operation, removal.expected_entries)
+            leader.change_namespace(id, operation, removal.expected_entries, &[])
         });
         self.add_mutation(router, |leader, id, rename: Conditional<RenameEntry>| {
             let operation = Operation::Rename(rename.request);
-            leader.change_namespace(id, operation, rename.expected_entries)
+            leader.change_namespace(id, operation, rename.expected_entries, &[])
         });
-        self.add_change(router, |request| Change::SetAttributes {
-            request,
-            is_lease_expired: true,
+        self.add_route(router, |leader, request| {
+            leader.change_file(request, |request| Change::SetAttributes {
+                request,
+                is_lease_expired: true,
+            })
         });
-        self.add_change::<ChangeRange>(router, Change::ChangeRange);
+        self.add_route(router, |leader, request| {
+            leader.change_file(request, Change::ChangeRange)
+        });
         self.add_change::<CommitWrites>(router, Change::CommitWrites);
         self.add_change::<SetXattr>(router, Change::SetXattr);
         self.add_mutation(router, ShardLeader::set_lock);

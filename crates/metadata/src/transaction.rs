@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub use shinglefs_protocol::TransactionId;
 use shinglefs_protocol::file::{Attributes, EntryTarget, FileKind, Timestamp};
 use shinglefs_protocol::segment::Lifetime;
-use shinglefs_protocol::{InodeId, ShardId, TreeId, define_queries};
+use shinglefs_protocol::{InodeId, SessionId, ShardId, TreeId, define_queries};
 
 /// An inode to create, after inheritance from its parent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,9 @@ pub struct NewInode {
     pub time: Timestamp,
     #[serde(default)]
     pub tree: TreeId,
+    /// See `NamespaceChange::writer`.
+    #[serde(default)]
+    pub writer: Option<SessionId>,
 }
 
 /// A change to one shard, with its precondition.

@@ -155,16 +155,6 @@ pub struct GetAttributes {
     pub inode: InodeId,
 }
 
-/// Returns the attributes if their modification time was set explicitly after a buffered write.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FindSupersedingTime {
-    pub inode: InodeId,
-    /// See [`FileUpdate::write_age`].
-    pub write_age: Duration,
-    /// See [`FileUpdate::send_times`].
-    pub send_times: Vec<TermTime>,
-}
-
 /// Returns the first page of [`ReadDirectory`], which is leased if it is also the last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListDirectory {
@@ -266,6 +256,8 @@ pub struct CreateLeasedFile {
     pub request: CreateInode,
     /// That of the account which the file probably has.
     pub balance: Option<(Account, Balance)>,
+    /// The sender's sessions. The one on the file's shard receives the range leases of the whole file.
+    pub writer_sessions: Vec<SessionId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -384,8 +376,8 @@ pub struct ChangeRange {
     pub is_reserved: bool,
 }
 
-/// Durable bytes of one file.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Durable bytes of one file. The *legacy* fields only occur in the logs of the rules before `V7`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FileUpdate {
     pub inode: InodeId,
     /// Applied in order, so a later extent overwrites an earlier one.
@@ -408,38 +400,36 @@ pub struct FileUpdate {
     /// Whether `modification_time` is the time of a write, and so yields to that of a later change.
     #[serde(default)]
     pub is_time_implicit: bool,
-    /// The ranges of the writes, with offsets as in `extents`, and their wall times, in issue order. The
-    /// leader does not log them.
+    /// Legacy.
     #[serde(default)]
     pub write_times: Vec<(std::ops::Range<u64>, Timestamp)>,
-    /// The size that the writes reach, if a later hole has replaced their last bytes. Otherwise 0.
+    /// Legacy: the file has at least this size afterwards.
     #[serde(default)]
     pub min_size_bytes: u64,
-    /// Where the mapped pages of `extents` differ from their bases.
+    /// For mapped pages, which have `preconditions`: a superset of the bytes that differ from their bases.
     #[serde(default)]
     pub stored_ranges: Vec<StoredRange>,
-    /// How long before the request its last write was accepted. The leader does not log it.
+    /// Legacy.
     #[serde(default)]
     pub write_age: Option<Duration>,
-    /// Set by the leader if the file's modification time has been set explicitly after that write.
+    /// Whether another mount has set the modification time explicitly after the writes.
     #[serde(default)]
     pub is_time_superseded: bool,
-    /// The versions after that of [`Precondition::RangesUnchanged`] that the sender's own changes have
-    /// produced. The leader does not log them.
+    /// Legacy.
     #[serde(default)]
     pub local_versions: Vec<std::ops::Range<u64>>,
-    /// Upper bounds of the time of `write_age`, on the clocks of recent leaders. The leader does not log them.
+    /// Legacy.
     #[serde(default)]
     pub send_times: Vec<TermTime>,
-    /// Set by the leader: a lower bound of `write_times` on its clock, which a later leader can report.
+    /// Legacy.
     #[serde(default)]
     pub min_write_time: Option<TermTime>,
 }
 
-/// Bytes of mapped pages, of which at most `max_gap_bytes` in a row have no store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredRange {
     pub range: std::ops::Range<u64>,
+    /// Legacy.
     pub max_gap_bytes: u64,
 }
 
@@ -470,8 +460,7 @@ pub enum Precondition {
         range: std::ops::Range<u64>,
         hash: u64,
     },
-    /// No other mount has changed the update's ranges after this data version, or truncated the file if
-    /// the update appends. It must be the only one. The leader checks it, so in a log entry it holds.
+    /// Legacy: it marks writes, as opposed to mapped pages, and always holds.
     RangesUnchanged(u64),
 }
 
@@ -590,7 +579,6 @@ define_queries! {
     415: GetExtents => ExtentPage, Client, |request| request.inode.shard();
     416: GetXattrs => Vec<(Bytes, Bytes)>, Client, |request| request.inode.shard(), IS_POINT_READ;
     417: FindLockConflict => Option<FileLock>, Client, |request| request.inode.shard();
-    426: FindSupersedingTime => Option<Attributes>, Client, |request| request.inode.shard(), IS_POINT_READ;
     427: AnnounceClose => (), Client, |request| request.inode.shard();
     418: ListDirectory => Leased<DirectoryPage>, Client, |request| request.directory.shard();
 }

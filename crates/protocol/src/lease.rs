@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use crate::range_lease::{EventBatch, EventCursor};
 use crate::{InodeId, ShardId, define_queries};
 
 /// How long a renewal lets a mount use its leases, counted from when it sent the request.
@@ -93,8 +94,10 @@ pub struct Leased<T> {
 pub struct WaitForRecalls {
     pub shard: ShardId,
     pub holder: LeaseHolder,
+    /// If set, it also waits for the events of range leases, for [`crate::range_lease::LONG_POLL_HOLD_TIME`].
+    pub event_cursor: Option<EventCursor>,
 }
 
 define_queries! {
-    419: WaitForRecalls => Recalls, Client, |request| request.shard;
+    419: WaitForRecalls => (Recalls, Option<EventBatch>), Client, |request| request.shard;
 }

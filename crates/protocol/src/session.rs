@@ -10,17 +10,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::credit::{CreditReport, CreditUpdate};
 use crate::lease::CacheKey;
+use crate::range_lease::{EventBatch, MessageBatch};
 use crate::{InodeId, Request, Role, SessionId, ShardId, TrafficClass};
 
 /// A leader expires a session that has sent it no [`KeepAlive`] for this long.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
-/// A lower difference between two wall clocks may be an error of its measurement.
-pub const MIN_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// The most mutations that one session may have above its `completed_below`.
 pub const MAX_PENDING_MUTATION_COUNT: u64 = 4096;
 
 /// The `mount_id` of a maintenance worker. It opens no file, so a new leader does not wait for it.
 pub const WORKER_MOUNT_ID: u64 = 0;
+
+impl SessionId {
+    /// A shard numbers its sessions as it does its inodes.
+    pub fn shard(self) -> ShardId {
+        InodeId(self.0).shard()
+    }
+}
 
 /// A request that the leader of one shard serves, and that is safe to repeat.
 pub trait ShardRequest: Request {
@@ -136,11 +142,8 @@ pub struct KeepAlive {
     /// grace period waits for a keep-alive with its own term here, because a resent keep-alive
     /// can be older than the previous leader's last open.
     pub asserted_term: u64,
-    /// A term, and the time on the sender's wall clock at which its leader started.
-    pub term_start: Option<(u64, crate::file::Timestamp)>,
-    /// Whether that clock has stepped since the last acknowledged keep-alive.
-    pub has_clock_stepped: bool,
     pub credits: CreditReport,
+    pub lease_messages: Option<MessageBatch>,
 }
 
 /// The response to a [`KeepAlive`].
@@ -148,6 +151,7 @@ pub struct KeepAlive {
 pub struct Renewal {
     pub time: TermTime,
     pub credits: CreditUpdate,
+    pub lease_events: Option<EventBatch>,
 }
 
 /// A reading of the monotonic clock of one shard leader.

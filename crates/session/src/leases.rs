@@ -13,13 +13,14 @@ use shinglefs_protocol::file::{
 use shinglefs_protocol::lease::{
     CacheKey, LeaseHolder, Leased, POLL_HOLD_TIME, RENEWAL_DURATION, WaitForRecalls,
 };
+use shinglefs_protocol::range_lease::LONG_POLL_HOLD_TIME;
 use shinglefs_protocol::{FileError, InodeId, Result, SessionId, ShardId};
-use tokio::sync::Notify;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::lease_cache::{Lease, LeaseCache};
-use crate::{OpenHandle, PendingHandle};
+use crate::{LeaseChannel, LeaseDelivery, OpenHandle, PendingHandle};
 
 /// The result of a lookup.
 #[derive(Clone, Copy, Debug)]
@@ -31,8 +32,9 @@ pub struct FoundEntry {
 
 pub struct Leases {
     holder: Holder,
-    /// Each tells its shard's task of a renewal.
-    renewals: Mutex<BTreeMap<ShardId, Arc<Notify>>>,
+    /// Each has a task that polls its shard.
+    channels: Mutex<BTreeMap<ShardId, Arc<LeaseChannel>>>,
+    deliveries: mpsc::UnboundedSender<LeaseDelivery>,
     recall_tasks: Mutex<JoinSet<()>>,
 }
 
@@ -56,7 +58,11 @@ impl Drop for MutationGuard {
 }
 
 impl Leases {
-    pub(crate) fn new(cluster: ClusterClient, mount_id: u64) -> Self {
+    pub(crate) fn new(
+        cluster: ClusterClient,
+        mount_id: u64,
+        deliveries: mpsc::UnboundedSender<LeaseDelivery>,
+    ) -> Self {
         let cache = Arc::new(Mutex::new(LeaseCache::new(cluster.environment().clone())));
         Self {
             holder: Holder {
@@ -64,7 +70,8 @@ impl Leases {
                 mount_id,
                 cache,
             },
-            renewals: Mutex::default(),
+            channels: Mutex::default(),
+            deliveries,
             recall_tasks: Mutex::default(),
         }
     }
@@ -216,15 +223,19 @@ impl Leases {
         let lease = cache.apply_renewal(request, &reply);
         let output = insert_value(&mut cache, lease, reply.value);
         drop(cache);
-        let mut renewals = self.renewals.lock();
-        let renewed = renewals.entry(shard).or_insert_with(|| {
-            let renewed = Arc::new(Notify::new());
-            let task = self.holder.clone().receive_recalls(shard, renewed.clone());
-            self.recall_tasks.lock().spawn(task);
-            renewed
-        });
-        renewed.notify_one();
+        self.get_channel(shard).poll_requested.notify_one();
         Ok(output)
+    }
+
+    pub fn get_channel(&self, shard: ShardId) -> Arc<LeaseChannel> {
+        let mut channels = self.channels.lock();
+        let channel = channels.entry(shard).or_insert_with(|| {
+            let channel = Arc::new(LeaseChannel::new(shard, self.deliveries.clone()));
+            let task = self.holder.clone().receive_recalls(shard, channel.clone());
+            self.recall_tasks.lock().spawn(task);
+            channel
+        });
+        channel.clone()
     }
 }
 
@@ -237,26 +248,57 @@ impl Holder {
     }
 
     /// Polls only while a change may wait for this mount, so an idle mount sends nothing.
-    async fn receive_recalls(self, shard: ShardId, renewed: Arc<Notify>) {
+    async fn receive_recalls(self, shard: ShardId, channel: Arc<LeaseChannel>) {
         loop {
-            if !self.cache.lock().maintain_shard(shard) {
-                renewed.notified().await;
+            if !self.cache.lock().maintain_shard(shard) && !channel.has_leases() {
+                channel.poll_requested.notified().await;
                 continue;
             }
-            let holder = self.acknowledge_recalls(shard);
-            let request = WaitForRecalls { shard, holder };
-            match self
-                .cluster
-                .call_known_leader(&request, 2 * POLL_HOLD_TIME)
-                .await
-            {
-                Ok(recalls) => self.cache.lock().apply_recalls(shard, &recalls),
-                Err(error) => {
-                    tracing::debug!(%shard, %error, "cannot receive lease recalls");
-                    sleep(RENEWAL_DURATION).await;
+            let mut generation = channel.poll_generation.subscribe();
+            let maintain_cache = async {
+                loop {
+                    let is_active = self.cache.lock().maintain_shard(shard);
+                    match is_active {
+                        true => sleep(POLL_HOLD_TIME).await,
+                        false => channel.poll_requested.notified().await,
+                    }
                 }
+            };
+            tokio::select! {
+                biased;
+                () = self.poll_shard(shard, &channel) => {}
+                _ = generation.changed() => {}
+                () = maintain_cache => {}
             }
         }
+    }
+
+    async fn poll_shard(&self, shard: ShardId, channel: &LeaseChannel) {
+        let request = WaitForRecalls {
+            shard,
+            holder: self.acknowledge_recalls(shard),
+            event_cursor: channel.find_cursor(),
+        };
+        let hold_time = (request.event_cursor).map_or(POLL_HOLD_TIME, |_| LONG_POLL_HOLD_TIME);
+        match (self
+            .cluster
+            .call_known_leader(&request, hold_time + POLL_HOLD_TIME))
+        .await
+        {
+            Ok((recalls, events)) => {
+                self.cache.lock().apply_recalls(shard, &recalls);
+                match (request.event_cursor, events) {
+                    (Some(cursor), Some(events)) => {
+                        return channel.receive_events(cursor.session, events);
+                    }
+                    (Some(_), None) => {}
+                    (None, _) => return,
+                }
+            }
+            Err(error) => tracing::debug!(%shard, %error, "cannot receive lease recalls"),
+        }
+        channel.find_leader();
+        sleep(RENEWAL_DURATION).await;
     }
 }
 

@@ -9,8 +9,8 @@ mod change_clock;
 mod credits;
 mod handles;
 mod lease_cache;
+mod lease_channel;
 mod leases;
-mod reported_clock;
 mod shard_link;
 mod term_clocks;
 mod window;
@@ -26,18 +26,19 @@ use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::credit::{Account, Balance};
 use shinglefs_protocol::file::{CreateInode, CreateLeasedFile, CreatedFile, ExtentPage, OpenFile};
 use shinglefs_protocol::session::{
-    CloseSession, Mutation, SESSION_TIMEOUT, SessionRequest, TermTime, WORKER_MOUNT_ID,
+    CloseSession, Mutation, SESSION_TIMEOUT, SessionRequest, WORKER_MOUNT_ID,
 };
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use change_clock::ChangeClock;
+pub use change_clock::{ChangeClock, LogicalTime};
 pub use credits::{Charge, FileCredit};
 pub use handles::OpenHandle;
 use handles::PendingHandle;
+pub use lease_channel::{LeaseChannel, LeaseDelivery, LeaseEpoch};
 pub use leases::{FoundEntry, Leases};
-pub use reported_clock::ReportedClock;
 use shard_link::{Session, ShardLink};
 
 /// While a [`DeadlineGuard`] exists, a shard refuses a mutation that arrives this long after it was sent.
@@ -61,6 +62,7 @@ struct Inner {
     cluster: ClusterClient,
     mount_id: u64,
     leases: Leases,
+    lease_deliveries: Mutex<Option<mpsc::UnboundedReceiver<LeaseDelivery>>>,
     links: Mutex<BTreeMap<ShardId, Arc<ShardLink>>>,
     tasks: Mutex<JoinSet<()>>,
     /// Each [`DeadlineGuard`] has a further reference.
@@ -86,8 +88,10 @@ impl Sessions {
     }
 
     fn with_mount_id(cluster: ClusterClient, mount_id: u64) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
         Self(Arc::new(Inner {
-            leases: Leases::new(cluster.clone(), mount_id),
+            leases: Leases::new(cluster.clone(), mount_id, sender),
+            lease_deliveries: Mutex::new((mount_id != WORKER_MOUNT_ID).then_some(receiver)),
             cluster,
             mount_id,
             links: Mutex::default(),
@@ -108,33 +112,23 @@ impl Sessions {
         &self.0.leases
     }
 
+    /// Returns the events of all range leases. Only the first call has a result.
+    pub fn take_lease_deliveries(&self) -> Option<mpsc::UnboundedReceiver<LeaseDelivery>> {
+        self.0.lease_deliveries.lock().take()
+    }
+
+    /// Returns the present session of each shard that has one.
+    pub fn list_sessions(&self) -> Vec<SessionId> {
+        let links = self.0.links.lock();
+        Vec::from_iter(
+            links
+                .values()
+                .filter_map(|link| Some(link.get_session()?.id)),
+        )
+    }
+
     pub async fn wait_for_session(&self, shard: ShardId) -> SessionId {
         self.get_link(shard).wait_for_session().await.id
-    }
-
-    /// Returns an instant that is not before the `time` of a leader of `shard`.
-    pub fn find_upper_bound(&self, shard: ShardId, time: TermTime) -> Option<Instant> {
-        self.get_link(shard)
-            .term_clocks
-            .lock()
-            .find_upper_bound(time)
-    }
-
-    /// Returns an instant that is not after the `time` of a leader of `shard`.
-    pub fn find_lower_bound(&self, shard: ShardId, time: TermTime) -> Option<Instant> {
-        let resume_time = self.0.cluster.environment().get_resume_time();
-        (self.get_link(shard).requested_readings.lock()).find_lower_bound(time, resume_time)
-    }
-
-    /// Returns a time that is not before now, on the clock of each recent leader of `shard`.
-    pub fn list_term_times(&self, shard: ShardId) -> Vec<TermTime> {
-        let resume_time = self.0.cluster.environment().get_resume_time();
-        (self.get_link(shard).requested_readings.lock())
-            .list_upper_bounds(Instant::now(), resume_time)
-    }
-
-    pub fn get_reported_clock(&self, shard: ShardId) -> ReportedClock {
-        self.get_link(shard).get_reported_clock(&self.0.cluster)
     }
 
     /// Whether `session` is certain not to have expired.
@@ -147,12 +141,6 @@ impl Sessions {
         let environment = self.0.cluster.environment();
         (self.get_link(shard).get_renewal_time(session))
             .is_some_and(|time| environment.is_lease_valid(time, SESSION_TIMEOUT - margin))
-    }
-
-    /// Whether `shard` has acknowledged this process's keep-alives without a gap since `time`.
-    pub fn is_connected_since(&self, shard: ShardId, time: Instant) -> bool {
-        (self.get_link(shard).get_session())
-            .is_some_and(|session| session.is_connected_since(&self.0.cluster, time))
     }
 
     pub fn require_deadlines(&self) -> DeadlineGuard {
@@ -240,16 +228,24 @@ impl Sessions {
         session: SessionId,
         mutation: M,
     ) -> Result<M::Response> {
+        (self.try_mutate_in(session, mutation, allow_mutation).await)
+            .unwrap_or(Err(Error::SessionExpired { session }))
+    }
+
+    /// Like [`Self::mutate_if`], under `session`. Returns `None` if that has ended without an execution.
+    pub async fn try_mutate_in<M: Mutation>(
+        &self,
+        session: SessionId,
+        mutation: M,
+        poll_condition: impl Fn() -> Poll<Result<()>>,
+    ) -> Option<Result<M::Response>> {
         let link = self.get_link(mutation.shard());
         let _guard = self.leases().begin_mutation(mutation.list_changed_keys());
-        let expired = Err(Error::SessionExpired { session });
-        match link.find_session(session) {
-            Some(session) => self
-                .send_mutation(&link, &session, mutation, allow_mutation)
-                .await
-                .unwrap_or(expired),
-            None => expired,
-        }
+        let session = link.find_session(session)?;
+        (self
+            .send_mutation(&link, &session, mutation, poll_condition)
+            .await)
+            .ok()
     }
 
     /// With `is_open_expected`, a request also opens a small file, so that its open needs none.
@@ -292,9 +288,16 @@ impl Sessions {
         }
     }
 
-    pub async fn create_file(&self, request: CreateInode) -> Result<(OpenHandle, CreatedFile)> {
+    /// See [`CreateLeasedFile::writer_sessions`].
+    pub async fn create_file(
+        &self,
+        request: CreateInode,
+        writer_sessions: &[SessionId],
+    ) -> Result<(OpenHandle, CreatedFile)> {
         loop {
-            let (pending, file) = self.create_inode(request.clone()).await?;
+            let (pending, file) = self
+                .create_inode(request.clone(), writer_sessions.to_vec())
+                .await?;
             let inode = file.entry.attributes.inode;
             if inode.shard() == request.parent.shard() {
                 return Ok((pending.into_open_handle(inode), file));
@@ -310,6 +313,7 @@ impl Sessions {
     async fn create_inode(
         &self,
         mut request: CreateInode,
+        writer_sessions: Vec<SessionId>,
     ) -> Result<(handles::PendingHandle, CreatedFile)> {
         let link = self.get_link(request.parent.shard());
         let pending = link.handles.reserve_handle();
@@ -321,6 +325,7 @@ impl Sessions {
                 holder,
                 request,
                 balance,
+                writer_sessions,
             };
             self.send_in_any_session(mutation, allow_mutation)
         };
@@ -351,7 +356,9 @@ impl Sessions {
     fn get_link(&self, shard: ShardId) -> Arc<ShardLink> {
         let mut links = self.0.links.lock();
         let link = links.entry(shard).or_insert_with(|| {
-            let link = Arc::new(ShardLink::new(shard));
+            let link = Arc::new(ShardLink::new(shard, self.leases().get_channel(shard)));
+            let exchanges = LeaseChannel::run_exchanges(link.clone(), self.0.cluster.clone());
+            self.0.tasks.lock().spawn(exchanges);
             self.0.tasks.lock().spawn(
                 link.clone()
                     .maintain_session(self.0.cluster.clone(), self.0.mount_id),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -14,18 +14,16 @@ use shinglefs_protocol::{Error, InodeId, SessionId, ShardId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::ReportedClock;
 use crate::credits::CreditPool;
 use crate::handles::HandleSet;
+use crate::lease_channel::LeaseChannel;
 use crate::leases::MutationGuard;
-use crate::term_clocks::{RequestedReadings, TermClocks};
+use crate::term_clocks::TermClocks;
 use crate::window::Window;
 
 /// The interval between keep-alives while handles change. It delays the freeing of unlinked files.
 const MIN_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
-/// A longer time without an acknowledged keep-alive counts as a disconnection.
-const MAX_RENEWAL_GAP: Duration = Duration::from_secs(5);
 /// Exceeds the interval of checkpoints, which would otherwise begin with one more commit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -36,18 +34,6 @@ pub(crate) struct Session {
     pub(crate) abandoned_guards: Mutex<BTreeMap<u64, MutationGuard>>,
     /// When the last acknowledged keep-alive was first sent.
     renewal_time: Mutex<Instant>,
-    /// When the session was requested, or its last disconnection ended.
-    connection_time: Mutex<Instant>,
-}
-
-impl Session {
-    fn is_connected(&self, cluster: &ClusterClient) -> bool {
-        (cluster.environment()).is_lease_valid(*self.renewal_time.lock(), MAX_RENEWAL_GAP)
-    }
-
-    pub(crate) fn is_connected_since(&self, cluster: &ClusterClient, time: Instant) -> bool {
-        self.is_connected(cluster) && *self.connection_time.lock() <= time
-    }
 }
 
 pub(crate) struct ShardLink {
@@ -61,13 +47,11 @@ pub(crate) struct ShardLink {
     use_time: Mutex<Instant>,
     session_requested: Notify,
     pub(crate) term_clocks: Mutex<TermClocks>,
-    pub(crate) requested_readings: Mutex<RequestedReadings>,
-    /// See [`ReportedClock`].
-    wall_reading: Mutex<Option<(SystemTime, Instant)>>,
+    pub(crate) lease_channel: Arc<LeaseChannel>,
 }
 
 impl ShardLink {
-    pub(crate) fn new(shard: ShardId) -> Self {
+    pub(crate) fn new(shard: ShardId, lease_channel: Arc<LeaseChannel>) -> Self {
         Self {
             shard,
             session: watch::Sender::new(None),
@@ -76,15 +60,7 @@ impl ShardLink {
             use_time: Mutex::new(Instant::now()),
             session_requested: Notify::new(),
             term_clocks: Mutex::default(),
-            requested_readings: Mutex::default(),
-            wall_reading: Mutex::default(),
-        }
-    }
-
-    pub(crate) fn get_reported_clock(&self, cluster: &ClusterClient) -> ReportedClock {
-        ReportedClock {
-            reading: *self.wall_reading.lock(),
-            resume_time: cluster.environment().get_resume_time(),
+            lease_channel,
         }
     }
 
@@ -125,6 +101,7 @@ impl ShardLink {
     }
 
     pub(crate) fn discard_session(&self, id: SessionId) {
+        self.lease_channel.record_renewal(id, None);
         self.session
             .send_if_modified(|session| session.take_if(|session| session.id == id).is_some());
     }
@@ -152,10 +129,10 @@ impl ShardLink {
                 window: Window::default(),
                 abandoned_guards: Mutex::default(),
                 renewal_time: Mutex::new(request_time),
-                connection_time: Mutex::new(request_time),
             });
             // Callers may have waited for longer than `IDLE_TIMEOUT`.
             self.record_use();
+            self.lease_channel.begin_session(id, request_time);
             self.session.send_replace(Some(session.clone()));
             tokio::select! {
                 biased;
@@ -204,10 +181,7 @@ impl ShardLink {
             if handle_sequence >= inherited_sequence {
                 asserted_term = leader_term;
             }
-            let (wall_time, send_time) = (cluster.environment().get_wall_time(), Instant::now());
-            let expected_time = self
-                .get_reported_clock(cluster)
-                .convert_time(wall_time.into(), send_time);
+            let send_time = Instant::now();
             let request = KeepAlive {
                 shard: self.shard,
                 session: session.id,
@@ -215,27 +189,25 @@ impl ShardLink {
                 sequence,
                 open_inodes,
                 asserted_term,
-                term_start: self.term_clocks.lock().find_term_start(wall_time),
-                has_clock_stepped: expected_time != wall_time.into(),
+                lease_messages: self.lease_channel.list_messages(session.id),
                 credits: self.credits.prepare_report(),
             };
             match cluster.call_shard(&request).await {
                 Ok(Renewal {
                     time: time @ TermTime { term, .. },
                     credits,
+                    lease_events,
                 }) => {
                     if self.credits.apply_update(&credits) {
                         self.handles.changed.notify_one();
                     }
                     self.term_clocks.lock().record_reading(time, Instant::now());
-                    self.requested_readings
-                        .lock()
-                        .record_reading(time, send_time);
-                    if !session.is_connected(cluster) {
-                        *session.connection_time.lock() = Instant::now();
-                    }
                     *session.renewal_time.lock() = send_time;
-                    *self.wall_reading.lock() = Some((wall_time, send_time));
+                    self.lease_channel
+                        .record_renewal(session.id, Some(send_time));
+                    if let Some(events) = lease_events {
+                        self.lease_channel.receive_events(session.id, events);
+                    }
                     if term != leader_term {
                         leader_term = term;
                         inherited_sequence = self.handles.get_last_sequence();

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A buffered write replaces another mount's later, synced store, which is one of 32 in its page.
 
 With --control, the page has only 8 stores.

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A buffered write to a part of a page replaces another mount's later, synced stores, if those
 repeat the committed bytes.
 

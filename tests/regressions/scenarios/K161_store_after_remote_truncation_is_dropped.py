@@ -1,4 +1,3 @@
-# Expected: failure
 """A rank keeps a mapping while another mount truncates and rewrites the file. Its stores of one
 second later are dropped, although no other mount changes the file after them.
 

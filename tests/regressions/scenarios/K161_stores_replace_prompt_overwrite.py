@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A rank stores to a mapped file of zeros. Directly afterwards, another mount writes zeros to the
 file and fsyncs it. The write-back of the earlier stores replaces them.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One mount writes a file, and another sets its modification time at once. The writer then pauses
 for 50 s. The allowance for clock drift hides the order, so its commit replaces that time.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A paused mount has a buffered write. A second mount punches a hole elsewhere in that file, and
 then truncates other files until the shard evicts its range. The write is dropped with ESTALE.
 

@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Two mounts have buffered overlapping writes. The earlier one commits, and the shard's leader is
 killed. The fsync of the later one fails with ESTALE.
 

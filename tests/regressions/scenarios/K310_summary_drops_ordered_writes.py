@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """Two mounts write alternate records of one file, and both write its header, while the data drives
 stall. Both stay in contact with the leader. The shard summarizes the oldest changes as unknown, so
 the second commit fails with ESTALE and drops its records.

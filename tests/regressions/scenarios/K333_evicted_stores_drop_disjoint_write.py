@@ -1,4 +1,3 @@
-# Expected: failure
 """A paused mount has a buffered write. A second mount stores to other bytes of that page, and then
 commits 70,000 ranges of another file. The first mount drops its write with ESTALE.
 

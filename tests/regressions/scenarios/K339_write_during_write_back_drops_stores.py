@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """A `pwrite` during the write-back of its page must not count as a conflicting store.
 
 Mount 1 writes the first half of a page and calls `fsync`. Mount 0 then stores to the second half,

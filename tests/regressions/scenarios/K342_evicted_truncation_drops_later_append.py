@@ -1,4 +1,3 @@
-# Expected: failure in some runs
 """One mount truncates a log that another has open. Seconds later that mount appends, and is paused.
 The shard evicts the truncation before the commit, and the append is dropped with ESTALE.
 

@@ -1,16 +1,17 @@
 //! Merges mapped pages whose commit has met another mount's change.
 //!
+//! That is a store, unless the page has lost its lease. Values alone do not show a write that has repeated
+//! the bytes of the base, so each store to a range that was replaced without a recall counts as a conflict.
+//!
 //! If a page's base is unknown or the changes overlap, the committed page stays, and the file's flushes
 //! fail with `WriteConflict`.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use shinglefs_protocol::data_changes::DataChangeKind;
 use shinglefs_protocol::file::Precondition;
 use shinglefs_protocol::segment::hash_extents;
 use shinglefs_protocol::{Error, FileError, Result};
@@ -19,15 +20,13 @@ use tokio::task::yield_now;
 use super::PageCopy;
 use super::merge::{PAGE_BYTES, Page, apply_changes, list_changed_ranges, pad_page, recover_base};
 use crate::open_inodes::OpenInode;
-use crate::write::{ChangeReport, ConflictingChunk, DatedChange, PagePart};
+use crate::write::{ConflictingChunk, PagePart};
 
 const MAX_CONCURRENT_READ_COUNT: usize = 32;
 /// Each range of a merge costs an extent. Beyond these limits, the other mount's bytes between the
 /// ranges are written too.
 const MIN_BYTES_PER_RANGE: usize = 256;
 const MAX_CHUNK_PART_COUNT: usize = 512;
-/// Exceeds the error in the time of a change, so that no store after a barrier is dropped.
-const WRITE_BACK_MARGIN: Duration = Duration::from_secs(1);
 
 impl OpenInode {
     /// Runs until no mapped page is buffered.
@@ -53,16 +52,6 @@ impl OpenInode {
         }));
         let snapshots = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
         let snapshots: Vec<_> = snapshots.try_collect().await?;
-        let sessions = &self.client.state.sessions;
-        let data_version = chunks.iter().map(|chunk| chunk.stores.data_version).min();
-        let report = ChangeReport::fetch(sessions, self.id, data_version.unwrap_or(0)).await?;
-        let mut replacements = report.date_changes(sessions);
-        replacements.retain(|dated| {
-            matches!(
-                dated.change.kind,
-                DataChangeKind::Write(_) | DataChangeKind::Truncation | DataChangeKind::Hole
-            )
-        });
         let mut first_dropped_range = None;
         for (chunk, snapshot) in chunks.iter_mut().zip(snapshots) {
             let may_split = chunk.stores.parts.len() < MAX_CHUNK_PART_COUNT;
@@ -76,8 +65,8 @@ impl OpenInode {
                 part.range.end = part.range.end.min(snapshot.size_bytes);
                 let is_merged = part.range.is_empty()
                     || base.is_some_and(|base| {
-                        !(replacements.iter())
-                            .any(|change| may_replace_stores(change, chunk, &part, &base))
+                        !(self.buffer.list_stale_ranges(&part.range).iter())
+                            .any(|range| has_stores(chunk, range, &base))
                             && merge_part(chunk, &part, &base, &page, may_split)
                     });
                 if !is_merged {
@@ -121,25 +110,9 @@ fn find_base(part: &PagePart, stored: &[u8], committed_page: &Page) -> Option<Pa
     (base.read_page()).or_else(|| recover_base(&stored_page, committed_page, base.hash()))
 }
 
-/// Whether `dated` covers a byte of `part` that differs from `base_page`, and may follow that store.
-/// Values alone do not show a change that has repeated the bytes of the base, such as zeros.
-fn may_replace_stores(
-    dated: &DatedChange,
-    chunk: &ConflictingChunk,
-    part: &PagePart,
-    base_page: &Page,
-) -> bool {
-    let change = dated.change;
-    let overlap = part.range.start.max(change.range.start)..part.range.end.min(change.range.end);
-    // The kernel reports no store. In doubt, it precedes a truncation, and follows any other change.
-    let store_time = match change.kind {
-        DataChangeKind::Truncation => part.min_store_time,
-        _ => Some(part.content.creation_time() + WRITE_BACK_MARGIN),
-    };
-    !overlap.is_empty()
-        && change.data_version > chunk.stores.data_version
-        && store_time.is_none_or(|time| dated.may_follow(time))
-        && !base_page[overlap.start as usize % PAGE_BYTES..].starts_with(&chunk.get_bytes(&overlap))
+/// Whether `chunk` differs from `base_page` in `range`.
+fn has_stores(chunk: &ConflictingChunk, range: &Range<u64>, base_page: &Page) -> bool {
+    !base_page[range.start as usize % PAGE_BYTES..].starts_with(&chunk.get_bytes(range))
 }
 
 /// Adds the ranges of `part` that `chunk` must still commit. Returns `false` if the changes overlap.
@@ -172,7 +145,6 @@ fn merge_part(
         range: offset + indexes.start as u64..offset + indexes.end as u64,
         base: Some(base.clone()),
         content: content.clone(),
-        min_store_time: part.min_store_time,
     };
     chunk
         .stores

@@ -11,7 +11,6 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tokio::time::Instant;
 
 use super::merge::{PAGE_BYTES, Page, hash_page, pad_page};
 use super::spill::{RecordSeal, SpillFile};
@@ -40,7 +39,7 @@ struct StoreState {
 }
 
 #[derive(Clone)]
-pub(crate) struct PageCopy(Arc<(u64, Location, Instant)>);
+pub(crate) struct PageCopy(Arc<(u64, Location)>);
 
 enum Location {
     Zeros,
@@ -73,16 +72,7 @@ impl PageCopy {
     }
 
     fn new(page: &Page, location: Location) -> Self {
-        Self(Arc::new((hash_page(page), location, Instant::now())))
-    }
-
-    pub fn creation_time(&self) -> Instant {
-        self.0.2
-    }
-
-    /// Gives a copy without clones the creation time of `earlier`.
-    pub fn inherit_creation_time(&mut self, earlier: &Self) {
-        Arc::get_mut(&mut self.0).expect("the copy has no clone").2 = earlier.creation_time();
+        Self(Arc::new((hash_page(page), location)))
     }
 
     pub fn hash(&self) -> u64 {

@@ -11,7 +11,6 @@ mod merge;
 mod padding;
 mod refusals;
 mod spill;
-mod stored_ranges;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -26,7 +25,6 @@ pub(crate) use conflicts::overlay_stores;
 pub(crate) use copies::{PageCopy, PageStore};
 pub use merge::PAGE_BYTES;
 pub use spill::{RecordSeal, SpillFile};
-pub(crate) use stored_ranges::list_stored_ranges;
 
 use crate::open_inodes::OpenInode;
 use crate::write::{PagePart, Stores};
@@ -107,9 +105,7 @@ fn add_cached_writes(
     if new_page == old_page || count_equal_bytes(&new_page) < count_equal_bytes(&old_page) {
         return base;
     }
-    let mut new_base = PageCopy::from_page(new_page);
-    new_base.inherit_creation_time(&base);
-    new_base
+    PageCopy::from_page(new_page)
 }
 
 impl Client {
@@ -194,13 +190,8 @@ impl File {
                 && let Some((mut page, data_version)) = self.read_base(page_offset)
             {
                 page[page_indexes].copy_from_slice(&data[indexes]);
-                let mut copies = self.inode.client.state.page_store.copy_pages(&page);
-                let bases = &mut state.lock().bases;
-                // The rest of the page may have earlier stores.
-                if let Some((earlier, _)) = bases.get_base(page_offset) {
-                    copies[0].inherit_creation_time(&earlier);
-                }
-                bases.set_bases(page_offset, &copies, data_version);
+                let copies = self.inode.client.state.page_store.copy_pages(&page);
+                (state.lock().bases).set_bases(page_offset, &copies, data_version);
             }
         }
     }
@@ -352,7 +343,6 @@ impl File {
                 range,
                 base: base.clone(),
                 content: content.clone(),
-                min_store_time: base.as_ref().map(PageCopy::creation_time),
             };
             // A page that was filled again after the kernel's copy still has the bytes of its base.
             for copied in copied_ranges.overlapping(&range) {

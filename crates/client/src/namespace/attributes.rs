@@ -8,8 +8,8 @@
 
 use bytes::Bytes;
 use shinglefs_protocol::file::{
-    Attributes, FindSupersedingTime, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES,
-    SetAttributes, SetXattr, clear_privilege_bits, compute_change_time, is_modified_later,
+    Attributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
+    clear_privilege_bits, compute_change_time, is_modified_later,
 };
 use shinglefs_protocol::session::Mutation;
 use shinglefs_protocol::{FileError, InodeId, Result};
@@ -20,15 +20,7 @@ use crate::write::PendingWrites;
 impl Client {
     pub async fn get_attributes(&self, inode: InodeId) -> Result<Attributes> {
         let (attributes, pending) = self.sample_attributes(inode).await?;
-        Ok(
-            match self.find_superseding_time(&attributes, pending).await? {
-                Some(later) => Attributes {
-                    modification_time: later.modification_time,
-                    ..self.observe_attributes(later, pending)
-                },
-                None => self.observe_attributes(attributes, pending),
-            },
-        )
+        Ok(self.observe_attributes(attributes, pending))
     }
 
     /// Returns the committed attributes, and the writes that they may lack.
@@ -42,32 +34,6 @@ impl Client {
             None => self.leases().fetch_attributes(inode).await?,
         };
         Ok((attributes, pending))
-    }
-
-    /// Returns the current attributes if their modification time was set explicitly after the `pending` writes.
-    /// The values of `attributes` do not show that, so the shard is asked whenever they have changed.
-    async fn find_superseding_time(
-        &self,
-        attributes: &Attributes,
-        pending: Option<PendingWrites>,
-    ) -> Result<Option<Attributes>> {
-        let inode = attributes.inode;
-        if let Some(write_time) = pending.and_then(|pending| pending.write_time)
-            && let Some(file) = self.find_open_inode(inode)
-            && *file.checked_change_time.lock() != attributes.change_time
-        {
-            let request = FindSupersedingTime {
-                inode,
-                write_age: write_time.elapsed(),
-                send_times: self.state.sessions.list_term_times(inode.shard()),
-            };
-            let later = Box::pin(self.cluster().call_shard(&request)).await?;
-            if later.is_none() {
-                *file.checked_change_time.lock() = attributes.change_time;
-            }
-            return Ok(later);
-        }
-        Ok(None)
     }
 
     /// Updates the cached times and link count of a directory, which no lease covers.
@@ -85,6 +51,8 @@ impl Client {
             }
             changes.modification_time.get_or_insert(self.get_time());
         }
+        let resized_file = changes.size_bytes.and_then(|_| self.find_open_inode(inode));
+        let _truncation = resized_file.map(|file| file.buffer.begin_truncation());
         if let Some(time) = changes.modification_time {
             // A change of nothing else is part of the commit, which saves a log entry.
             let time_change = SetAttributes {
@@ -94,6 +62,7 @@ impl Client {
             };
             if changes == time_change
                 && let Some(file) = self.find_open_inode(inode)
+                && file.buffer.has_exclusive_lease()
                 && file.buffer.set_modification_time(time, self.get_time())
             {
                 file.flush().await?;

@@ -15,8 +15,6 @@ pub struct Fingerprint {
     pub data_version: u64,
     prefix_bytes: u64,
     prefix_hash: u64,
-    /// Pages may hold buffered bytes that are replaced later, without a change of the extents.
-    replacement_count: u64,
 }
 
 fn hash_prefix(first_page: &Page, prefix_bytes: u64) -> u64 {
@@ -24,7 +22,7 @@ fn hash_prefix(first_page: &Page, prefix_bytes: u64) -> u64 {
     hash_extents(extents.iter().copied(), &(0..prefix_bytes))
 }
 
-fn calculate_fingerprint(first_page: &Page, replacement_count: u64) -> Fingerprint {
+fn calculate_fingerprint(first_page: &Page) -> Fingerprint {
     let mut prefix_bytes = 0;
     for extent in first_page.find_extents(0..u64::MAX) {
         if extent.file_offset == prefix_bytes {
@@ -35,7 +33,6 @@ fn calculate_fingerprint(first_page: &Page, replacement_count: u64) -> Fingerpri
         data_version: first_page.data_version,
         prefix_bytes,
         prefix_hash: hash_prefix(first_page, prefix_bytes),
-        replacement_count,
     }
 }
 
@@ -43,7 +40,7 @@ impl File {
     /// Describes the newest version that this mount has received. It sends no request.
     pub fn get_fingerprint(&self) -> Fingerprint {
         match self.inode.find_page(0) {
-            Some(page) => calculate_fingerprint(&page, self.inode.buffer.get_replacement_count()),
+            Some(page) => calculate_fingerprint(&page),
             None => Fingerprint {
                 data_version: self.get_cached_attributes().data_version,
                 ..Fingerprint::default()
@@ -54,9 +51,8 @@ impl File {
     /// Returns the length of a prefix that is unchanged since `old`, and the present fingerprint.
     pub async fn compare_fingerprint(&self, old: Fingerprint) -> Result<(u64, Fingerprint)> {
         let page = self.inode.get_page(0).await?;
-        let new = calculate_fingerprint(&page, self.inode.buffer.get_replacement_count());
-        let is_unchanged = hash_prefix(&page, old.prefix_bytes) == old.prefix_hash
-            && new.replacement_count == old.replacement_count;
+        let new = calculate_fingerprint(&page);
+        let is_unchanged = hash_prefix(&page, old.prefix_bytes) == old.prefix_hash;
         let unchanged_bytes = if is_unchanged { old.prefix_bytes } else { 0 };
         Ok((unchanged_bytes, new))
     }

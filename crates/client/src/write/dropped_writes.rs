@@ -6,12 +6,9 @@
 //! - The file is incomplete, also without a handle, until the dropped bytes are replaced or removed.
 
 use std::ops::Range;
-use std::time::{Duration, SystemTime};
 
 use rangemap::RangeSet;
-use shinglefs_protocol::data_changes::{DataChange, DataChangeKind, DataChanges};
 use shinglefs_protocol::{Error, FileError, Result};
-use tokio::time::Instant;
 
 /// How an application has learned of a drop.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,8 +36,8 @@ pub(crate) struct DroppedWrites {
     /// Their total length, if `has_appends` is set.
     appended_bytes: u64,
     report: ErrorReport,
-    /// The file's known data version at the latest drop, and the time of that drop.
-    latest_drop: Option<(u64, Instant)>,
+    /// The file's known data version at the latest drop.
+    drop_version: u64,
 }
 
 impl DroppedWrites {
@@ -75,7 +72,7 @@ impl DroppedWrites {
         }
         self.drop_count += 1;
         self.failed_writer_count = self.writer_count;
-        self.latest_drop = Some((data_version, Instant::now()));
+        self.drop_version = data_version;
         (self.error, self.report) = (Some(error), ErrorReport::None);
     }
 
@@ -93,49 +90,16 @@ impl DroppedWrites {
         self.remove_range(range);
     }
 
-    /// Returns the data version and the time of the latest drop, if the file is incomplete.
-    pub fn get_latest_drop(&self) -> Option<(u64, Instant)> {
-        self.latest_drop.filter(|_| self.is_incomplete())
-    }
-
-    /// Records those of other mounts' `changes` that are younger than `max_age`.
-    pub(super) fn remove_changed_ranges(&mut self, changes: &[DataChange], max_age: Duration) {
-        for change in changes.iter().filter(|change| change.age < max_age) {
-            if let DataChangeKind::Write(_)
-            | DataChangeKind::Truncation
-            | DataChangeKind::Extension
-            | DataChangeKind::Hole = change.kind
-            {
-                self.remove_range(change.range.clone());
-            }
-        }
-    }
-
-    /// Records other mounts' changes since the latest drop, whose age is `drop_age` at `wall_time`. If the
-    /// shard no longer knows them, a file that was modified later and has no hole counts as rewritten.
-    pub fn record_remote_changes(
-        &mut self,
-        reply: &DataChanges,
-        drop_age: Duration,
-        wall_time: SystemTime,
-    ) {
-        self.remove_changed_ranges(&reply.changes, drop_age);
-        let attributes = &reply.attributes;
-        if (reply.changes.iter())
-            .any(|change| matches!(change.kind, DataChangeKind::Unknown { .. }))
-            && attributes.allocated_bytes == attributes.size_bytes
-            && attributes.modification_time > (wall_time - drop_age).into()
-        {
-            self.remove_range(0..u64::MAX);
-        }
+    /// Returns the data version at the latest drop, and the number of drops, if the file is incomplete.
+    pub fn get_latest_drop(&self) -> Option<(u64, u64)> {
+        self.is_incomplete()
+            .then_some((self.drop_version, self.drop_count))
     }
 
     /// Records that this mount's change has led to `data_version`.
     pub fn record_local_version(&mut self, data_version: u64) {
-        if let Some((version, _)) = &mut self.latest_drop
-            && *version + 1 == data_version
-        {
-            *version = data_version;
+        if self.drop_version + 1 == data_version {
+            self.drop_version = data_version;
         }
     }
 

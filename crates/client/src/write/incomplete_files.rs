@@ -1,13 +1,15 @@
 //! Ends the records of dropped writes whose files have been deleted, or rewritten by other mounts.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shinglefs_protocol::data_changes::ListDataChanges;
+use shinglefs_protocol::range_lease::{ListNewerRanges, NewerRanges};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use tokio::time::sleep;
 
+use super::FileBuffer;
 use super::shard_buffer::ShardBuffer;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(10);
@@ -34,31 +36,71 @@ impl ShardBuffer {
     /// Removes what has been deleted, or replaced by other mounts, from the record of an incomplete file.
     pub(super) async fn refresh_dropped_writes(&self, inode: InodeId) -> Result<()> {
         let latest_drop = self.change_file(inode, |file| file.dropped_writes.get_latest_drop());
-        let Some((data_version, drop_time)) = latest_drop.flatten() else {
+        let Some((data_version, drop_count)) = latest_drop.flatten() else {
             return Ok(());
         };
-        let sessions = &self.context.sessions;
-        let request = ListDataChanges {
-            inode,
-            data_version,
-            mount_id: sessions.mount_id(),
-        };
-        let reply = match sessions.cluster().call_shard(&request).await {
+        let changes = match self.list_remote_changes(inode, data_version).await {
             Err(Error::File(FileError::StaleInode)) => None,
             result => Some(result?),
         };
-        let wall_time = sessions.cluster().environment().get_wall_time();
         self.change_file(inode, |file| {
             let record = &mut file.dropped_writes;
-            match reply {
+            match changes {
                 None => record.remove_range(0..u64::MAX),
-                Some(_)
-                    if record
-                        .get_latest_drop()
-                        .is_none_or(|(_, time)| time != drop_time) => {}
-                Some(reply) => record.record_remote_changes(&reply, drop_time.elapsed(), wall_time),
+                Some(changes) if record.drop_count() == drop_count => {
+                    let writes = changes
+                        .ranges
+                        .into_iter()
+                        .filter(|newer| newer.is_single_write);
+                    let truncation = changes
+                        .truncated_size_bytes
+                        .map(|size_bytes| size_bytes..u64::MAX);
+                    (writes.map(|newer| newer.range).chain(truncation))
+                        .for_each(|range| record.remove_range(range));
+                }
+                Some(_) => {}
             }
         });
         Ok(())
+    }
+
+    /// Lists the committed ranges after `data_version`, except for those that this mount is known to have written.
+    async fn list_remote_changes(&self, inode: InodeId, data_version: u64) -> Result<NewerRanges> {
+        let cluster = self.context.sessions.cluster();
+        let create_request = |offset| ListNewerRanges {
+            inode,
+            data_version,
+            offset,
+        };
+        let mut changes = cluster.call_shard(&create_request(0)).await?;
+        while let Some(offset) = changes.next_offset {
+            let page = cluster.call_shard(&create_request(offset)).await?;
+            changes.ranges.extend(page.ranges);
+            changes.next_offset = page.next_offset;
+        }
+        self.change_file(inode, |file| {
+            changes.ranges.retain(|newer| {
+                // A merged page can include the stores of other mounts.
+                let is_merged = !newer.is_single_write && newer.data_version <= file.merged_version;
+                is_merged || !file.local_versions.contains_version(newer.data_version)
+            })
+        });
+        Ok(changes)
+    }
+}
+
+impl FileBuffer {
+    /// Returns the ranges with data that other mounts may have committed after `data_version`.
+    pub(crate) async fn list_remote_ranges(&self, data_version: u64) -> Result<Vec<Range<u64>>> {
+        let changes = self
+            .0
+            .shard
+            .list_remote_changes(self.0.inode, data_version)
+            .await?;
+        Ok(changes
+            .ranges
+            .into_iter()
+            .map(|newer| newer.range)
+            .collect())
     }
 }

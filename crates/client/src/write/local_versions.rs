@@ -1,7 +1,5 @@
 //! The data versions of a file that this mount's changes have produced. It does no I/O.
 
-use std::ops::Range;
-
 use rangemap::RangeSet;
 
 /// Above this count, the oldest versions count as another mount's.
@@ -19,9 +17,8 @@ impl LocalVersions {
         }
     }
 
-    /// Returns the ranges that contain a later version than `version`.
-    pub(super) fn list_versions_after(&self, version: u64) -> Vec<Range<u64>> {
-        Vec::from_iter(self.0.overlapping(version + 1..u64::MAX).cloned())
+    pub(super) fn contains_version(&self, version: u64) -> bool {
+        self.0.contains(&version)
     }
 
     /// Returns the latest version to which only this mount's changes lead from `version`.

@@ -9,6 +9,7 @@ mod dispatch;
 mod dropped_writes;
 mod file_state;
 mod incomplete_files;
+mod leases;
 mod local_versions;
 mod packing;
 mod refused_stores;
@@ -27,7 +28,7 @@ use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::{Lifetime, Stream};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
 use shinglefs_segment::{SegmentWriter, WaitLog};
-use shinglefs_session::Sessions;
+use shinglefs_session::{ChangeClock, Sessions};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -35,8 +36,8 @@ pub(crate) use dropped_writes::DroppedWrites;
 pub use dropped_writes::ErrorReport;
 use file_state::FileState;
 pub(crate) use file_state::charges::WriteCharge;
-pub(crate) use file_state::late_writes::{ChangeReport, DatedChange};
 pub(crate) use file_state::stores::{ConflictingChunk, PagePart, Stores};
+pub use leases::{PageInvalidator, RangeLease};
 pub use required_locks::LockRequirement;
 use shard_buffer::ShardBuffer;
 
@@ -67,8 +68,6 @@ pub struct PendingWrites {
     pub appended_bytes: u64,
     pub modification_time: Timestamp,
     pub change_time: Timestamp,
-    /// When the last write was accepted. `None` if `modification_time` is explicit.
-    pub write_time: Option<tokio::time::Instant>,
 }
 
 /// The uncommitted bytes of one range.
@@ -90,7 +89,7 @@ struct Context {
     /// The number of writes that wait for `budget`.
     stalled_write_count: watch::Sender<usize>,
     is_closed: AtomicBool,
-    replacement_count: AtomicU64,
+    lease_clock: Arc<Mutex<ChangeClock>>,
 }
 
 impl Context {
@@ -105,14 +104,42 @@ impl Context {
 
 type ShardEntry = (Arc<ShardBuffer>, AbortOnDropHandle<()>);
 
+struct Shards {
+    context: Arc<Context>,
+    buffers: Mutex<BTreeMap<ShardId, ShardEntry>>,
+    runtime: tokio::runtime::Handle,
+}
+
+impl Shards {
+    fn find_buffer(&self, shard: ShardId) -> Option<Arc<ShardBuffer>> {
+        Some(self.buffers.lock().get(&shard)?.0.clone())
+    }
+
+    fn get_buffer(&self, shard: ShardId) -> Arc<ShardBuffer> {
+        let start_shard = || {
+            let buffer = Arc::new(ShardBuffer::new(self.context.clone(), shard));
+            let task = self.runtime.spawn(buffer.clone().run());
+            (buffer, AbortOnDropHandle::new(task))
+        };
+        (self
+            .buffers
+            .lock()
+            .entry(shard)
+            .or_insert_with(start_shard)
+            .0)
+            .clone()
+    }
+}
+
 pub struct WritePipeline {
     context: Arc<Context>,
-    shards: Mutex<BTreeMap<ShardId, ShardEntry>>,
-    runtime: tokio::runtime::Handle,
+    shards: Arc<Shards>,
+    _recall_task: AbortOnDropHandle<()>,
 }
 
 impl WritePipeline {
     pub fn new(writer: SegmentWriter, sessions: Sessions, buffer_bytes: usize) -> Self {
+        let deliveries = (sessions.take_lease_deliveries()).expect("a mount has one pipeline");
         let context = Context {
             writer,
             parameters: sessions.cluster().get_map().parameters,
@@ -121,31 +148,26 @@ impl WritePipeline {
             budget_bytes: buffer_bytes,
             stalled_write_count: watch::Sender::new(0),
             is_closed: AtomicBool::new(false),
-            replacement_count: AtomicU64::new(0),
+            lease_clock: Arc::default(),
         };
-        Self {
+        let shards = Arc::new(Shards {
             context: Arc::new(context),
-            shards: Mutex::default(),
+            buffers: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
+        });
+        Self {
+            context: shards.context.clone(),
+            _recall_task: AbortOnDropHandle::new(tokio::spawn(leases::receive_events(
+                shards.clone(),
+                deliveries,
+            ))),
+            shards,
         }
     }
 
     /// All buffers of one inode share their state.
     pub fn open_buffer(&self, inode: InodeId, lifetime: Lifetime) -> FileBuffer {
-        let start_shard = || {
-            let shard = Arc::new(ShardBuffer::new(self.context.clone(), inode.shard()));
-            (
-                shard.clone(),
-                AbortOnDropHandle::new(self.runtime.spawn(shard.run())),
-            )
-        };
-        let shard = self
-            .shards
-            .lock()
-            .entry(inode.shard())
-            .or_insert_with(start_shard)
-            .0
-            .clone();
+        let shard = self.shards.get_buffer(inode.shard());
         shard.open_file(inode, lifetime);
         FileBuffer::new(shard, inode, u64::MAX)
     }
@@ -165,13 +187,13 @@ impl WritePipeline {
         inode: InodeId,
         access: impl FnOnce(&mut DroppedWrites) -> T,
     ) -> Option<T> {
-        let shard = self.shards.lock().get(&inode.shard())?.0.clone();
+        let shard = self.shards.find_buffer(inode.shard())?;
         shard.change_file(inode, |file| access(&mut file.dropped_writes))
     }
 
     /// See [`ShardBuffer::refresh_dropped_writes`].
     pub(crate) async fn refresh_dropped_writes(&self, inode: InodeId) -> Result<()> {
-        let shard = (self.shards.lock().get(&inode.shard())).map(|(shard, _)| shard.clone());
+        let shard = self.shards.find_buffer(inode.shard());
         match shard {
             Some(shard) => shard.refresh_dropped_writes(inode).await,
             None => Ok(()),
@@ -180,7 +202,7 @@ impl WritePipeline {
 
     /// Lists the files that lack bytes which this mount has accepted and dropped.
     pub(crate) fn list_incomplete_files(&self) -> BTreeSet<InodeId> {
-        let shards = self.shards.lock();
+        let shards = self.shards.buffers.lock();
         (shards
             .values()
             .flat_map(|(shard, _)| shard.list_incomplete_files()))
@@ -203,6 +225,9 @@ struct Registration {
     drop_count: u64,
     /// Whether this is the buffer of a writable handle that is still open.
     is_writer: AtomicBool,
+    /// Whether it keeps the file's leases open, as that of a writable handle does also after its close.
+    has_leases: AtomicBool,
+    write_pattern: Mutex<leases::WritePattern>,
     is_unprivileged: AtomicBool,
     /// The sequence number of the first chunk that is being merged.
     merge_sequence: AtomicU64,
@@ -223,6 +248,9 @@ impl Registration {
 impl Drop for Registration {
     fn drop(&mut self) {
         self.close_writer();
+        if *self.has_leases.get_mut() {
+            self.shard.change_handle_count(self.inode, -1);
+        }
         self.shard.close_file(self.inode);
     }
 }
@@ -261,6 +289,8 @@ impl FileBuffer {
             inode,
             drop_count,
             is_writer: AtomicBool::new(false),
+            has_leases: AtomicBool::new(false),
+            write_pattern: Mutex::default(),
             is_unprivileged: AtomicBool::new(false),
             merge_sequence: AtomicU64::new(0),
             known_version: AtomicU64::new(0),
@@ -278,6 +308,10 @@ impl FileBuffer {
         });
         let buffer = Self::new(self.0.shard.clone(), self.0.inode, drop_count);
         buffer.0.is_writer.store(is_writer, Ordering::Relaxed);
+        if is_writer {
+            buffer.0.has_leases.store(true, Ordering::Relaxed);
+            self.0.shard.change_handle_count(self.0.inode, 1);
+        }
         buffer
     }
 
@@ -460,10 +494,12 @@ impl FileBuffer {
         range: &Range<u64>,
         data_version: u64,
     ) -> Option<BufferSample> {
+        let shard = &self.0.shard;
+        let is_suspended = shard.is_suspended(&shard.state.lock().leases);
         self.access_file(|file| {
             let writes = file.read_pending(range.clone())?;
             let is_stale = file.has_stale_pages(range, data_version)
-                || file.has_unordered_writes(range, data_version);
+                || !writes.is_empty() && file.may_have_replaced_writes(data_version, is_suspended);
             (!is_stale).then(|| BufferSample {
                 writes,
                 end_offset: file.get_pending().map_or(0, |pending| pending.end_offset),
@@ -485,15 +521,6 @@ impl FileBuffer {
     /// Does the same for the later write-backs of all handles.
     pub(crate) fn observe_file_version(&self, version: u64) {
         self.access_file(|file| file.known_version = file.known_version.max(version));
-    }
-
-    /// Rises whenever another mount's change has replaced buffered bytes of any file.
-    pub(crate) fn get_replacement_count(&self) -> u64 {
-        self.0
-            .shard
-            .context
-            .replacement_count
-            .load(Ordering::Relaxed)
     }
 
     /// Records the data version after a truncation or an `fallocate` by this mount, which has removed

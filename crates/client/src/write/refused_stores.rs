@@ -8,11 +8,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use shinglefs_protocol::file::Timestamp;
+use shinglefs_protocol::range_lease::intersect_ranges;
 use shinglefs_protocol::{Error, FileError, Result};
 
 use super::file_state::FileState;
-use super::file_state::late_writes::WriteOrder;
 use super::{FileBuffer, PagePart, Registration, Stores, WritePosition};
 use crate::PAGE_BYTES;
 
@@ -20,8 +19,6 @@ use crate::PAGE_BYTES;
 pub(crate) struct RefusedStores {
     /// The parts of each page, oldest first, by the page's offset.
     pages: BTreeMap<u64, VecDeque<RefusedPart>>,
-    /// That of the oldest part. A retry must not undo a truncation that has followed it.
-    pub(super) order: Option<WriteOrder>,
     /// Rises when stores leave the buffer without a commit.
     refusal_count: u64,
     /// The cause of the latest refusal.
@@ -171,10 +168,6 @@ impl FileState {
     /// Keeps the `parts` of a write-back that is refused with `error`.
     pub(super) fn refuse_parts(&mut self, parts: &[PagePart], error: Error) {
         self.refused_stores.error = Some(error.clone());
-        if self.refused_stores.is_empty() {
-            self.refused_stores.order =
-                Some(WriteOrder::new(self.known_version, Timestamp::default()));
-        }
         let mut dropped_ranges = Vec::new();
         for part in parts.iter().cloned() {
             match is_refusal(&error) && !part.content.exceeds_memory_limit() {
@@ -184,6 +177,26 @@ impl FileState {
         }
         if !dropped_ranges.is_empty() {
             self.record_drop(dropped_ranges, error);
+        }
+    }
+
+    /// Drops the refused stores in `range`, whose lease ends.
+    pub(super) fn drop_refused_range(&mut self, range: &Range<u64>) {
+        let Err(error) = self.refused_stores.check_empty() else {
+            return;
+        };
+        let parts = self.refused_stores.list_parts(range).into_iter();
+        let stored_ranges = Vec::from_iter(parts.filter_map(|mut part| {
+            part.range = intersect_ranges(&part.range, range)?;
+            part.find_stored_range()
+        }));
+        self.refused_stores.remove_range(range);
+        if !stored_ranges.is_empty() {
+            tracing::error!(
+                ?range,
+                "dropping refused stores to bytes that another mount changes"
+            );
+            self.record_drop(stored_ranges, error);
         }
     }
 
@@ -246,8 +259,7 @@ impl FileBuffer {
                 // The file may have changed since. The version 0 makes the commit merge the parts.
                 let stores = Some(Stores::new(parts, 0));
                 file.push_small_write(position, &data, stores, time, permit, chunk_bytes);
-                let order = file.refused_stores.order.clone();
-                file.backdate_tail(order.expect("refused stores have an order"));
+                file.close_tail();
             }
         })
     }
@@ -264,7 +276,6 @@ mod tests {
             range: 0..PAGE_BYTES as u64,
             base: Some(PageCopy::from_page([base_byte; PAGE_BYTES])),
             content: PageCopy::from_page([byte; PAGE_BYTES]),
-            min_store_time: None,
         }
     }
 

@@ -4,19 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::file::{Attributes, CommitWrites, MAX_EXTENT_COUNT};
 use shinglefs_protocol::segment::Lifetime;
-use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::dispatch::{self, Batch, BatchCounts, BatchDelay, MAX_QUEUE_TIME, count_bulk_bytes};
 use super::file_state::FileState;
-use super::file_state::late_writes::ChangeReport;
+use super::leases::ShardLeases;
 use super::required_locks::poll_requirements;
 use super::{Context, Registration};
 
@@ -28,13 +27,13 @@ const SCANNED_FILES_PER_MS: usize = 256;
 pub(super) struct ShardBuffer {
     pub(super) context: Arc<Context>,
     shard: ShardId,
-    state: Mutex<State>,
+    pub(super) state: Mutex<State>,
     /// Wakes [`Self::run`].
     pub(super) changed: Notify,
 }
 
-#[derive(Default)]
-struct State {
+pub(super) struct State {
+    pub(super) leases: ShardLeases,
     /// A file stays here while it is open, dirty, incomplete, or part of a batch or commit in flight.
     files: BTreeMap<InodeId, FileState>,
     dirty_inodes: BTreeSet<InodeId>,
@@ -48,10 +47,16 @@ struct State {
 }
 
 impl State {
-    fn get_file(&mut self, inode: InodeId) -> &mut FileState {
-        self.files
-            .get_mut(&inode)
-            .expect("a referenced file has a state")
+    pub(super) fn split_file(&mut self, inode: InodeId) -> (&mut FileState, &mut ShardLeases) {
+        let file = self.files.get_mut(&inode);
+        (
+            file.expect("a referenced file has a state"),
+            &mut self.leases,
+        )
+    }
+
+    pub(super) fn get_file(&mut self, inode: InodeId) -> &mut FileState {
+        self.split_file(inode).0
     }
 
     /// Drops one reference: a buffer's, a batched chunk's or a commit's.
@@ -61,7 +66,9 @@ impl State {
     }
 
     /// Call it after a file may have become clean, complete, incomplete or unreferenced.
-    fn update_indexes(&mut self, inode: InodeId) {
+    pub(super) fn update_indexes(&mut self, inode: InodeId) {
+        let (file, leases) = self.split_file(inode);
+        leases.close_unused(inode, file);
         self.get_file(inode).release_charges();
         let file = &self.files[&inode];
         let is_incomplete = file.dropped_writes.is_incomplete();
@@ -71,7 +78,7 @@ impl State {
         };
         if file.is_clean() {
             self.dirty_inodes.remove(&inode);
-            if file.reference_count == 0 && !is_incomplete {
+            if file.reference_count == 0 && !is_incomplete && file.leases.is_none() {
                 self.files.remove(&inode);
             }
         }
@@ -80,10 +87,23 @@ impl State {
 
 impl ShardBuffer {
     pub(super) fn new(context: Arc<Context>, shard: ShardId) -> Self {
+        let state = State {
+            leases: ShardLeases::new(
+                context.sessions.leases().get_channel(shard),
+                context.lease_clock.clone(),
+            ),
+            files: BTreeMap::new(),
+            dirty_inodes: BTreeSet::new(),
+            incomplete_inodes: BTreeSet::new(),
+            batch_counts: BatchCounts::new(),
+            delay: BatchDelay::default(),
+            commit_count: 0,
+            bulk_bytes: 0,
+        };
         Self {
             context,
             shard,
-            state: Mutex::default(),
+            state: Mutex::new(state),
             changed: Notify::new(),
         }
     }
@@ -196,8 +216,10 @@ impl ShardBuffer {
                 for batch in self.take_batches(&mut state, is_stalled) {
                     tasks.spawn(self.clone().write_batch(batch));
                 }
-                while let Some((inodes, request)) = self.take_commit(&mut state) {
-                    tasks.spawn(self.clone().send_commit(inodes, request));
+                while let Some(session) = state.leases.find_session()
+                    && let Some((inodes, request)) = self.take_commit(&mut state)
+                {
+                    tasks.spawn(self.clone().send_commit(session, inodes, request));
                 }
                 (state.dirty_inodes.len(), state.delay.deadline)
             };
@@ -282,18 +304,11 @@ impl ShardBuffer {
         let (mut updates, mut leases) = (Vec::new(), BTreeSet::new());
         // The other half is slack for the extents of the last chunk.
         let mut extent_allowance = MAX_EXTENT_COUNT / 2;
-        let clock = self.context.sessions.get_reported_clock(self.shard);
         let mut inodes = Vec::new();
         for inode in state.dirty_inodes.iter().copied().collect::<Vec<_>>() {
             let file = state.get_file(inode);
             file.reference_count += 1;
-            if file.begin_commit(
-                inode,
-                &mut updates,
-                &mut leases,
-                &mut extent_allowance,
-                clock,
-            ) {
+            if file.begin_commit(inode, &mut updates, &mut leases, &mut extent_allowance) {
                 inodes.push(inode);
             } else {
                 state.release_file(inode);
@@ -301,10 +316,6 @@ impl ShardBuffer {
         }
         (!inodes.is_empty()).then(|| {
             state.commit_count += 1;
-            let send_times = self.context.sessions.list_term_times(self.shard);
-            for update in &mut updates {
-                update.send_times.clone_from(&send_times);
-            }
             (
                 inodes,
                 CommitWrites {
@@ -316,8 +327,13 @@ impl ShardBuffer {
         })
     }
 
-    async fn send_commit(self: Arc<Self>, inodes: Vec<InodeId>, request: CommitWrites) {
-        let updated_inodes: Vec<_> = request.updates.iter().map(|update| update.inode).collect();
+    /// `session` holds the leases of all files in `request`.
+    async fn send_commit(
+        self: Arc<Self>,
+        session: SessionId,
+        inodes: Vec<InodeId>,
+        request: CommitWrites,
+    ) {
         let wait =
             (self.context.writer.waits()).begin_wait(self.shard, WaitCause::Shard(self.shard));
         let poll_locks = || {
@@ -329,86 +345,53 @@ impl ShardBuffer {
             drop(state);
             poll_requirements(&requirements)
         };
-        let result = self.context.sessions.mutate_if(request, poll_locks).await;
-        drop(wait);
-        let conflicts = self.apply_commit_result(inodes, updated_inodes, result);
-        join_all(
-            conflicts
-                .into_iter()
-                .map(|inode| self.resolve_conflict(inode)),
-        )
+        let result = (self
+            .context
+            .sessions
+            .try_mutate_in(session, request, poll_locks))
         .await;
+        drop(wait);
+        self.apply_commit_result(session, inodes, result);
     }
 
-    /// Returns the files whose commit [`Self::resolve_conflict`] must end.
+    /// `result` has one element for each of `inodes`, and is `None` if `session` has ended before the commit.
     fn apply_commit_result(
         &self,
+        session: SessionId,
         inodes: Vec<InodeId>,
-        updated_inodes: Vec<InodeId>,
-        result: Result<Vec<Result<Attributes, FileError>>>,
-    ) -> BTreeSet<InodeId> {
-        let (mut state, mut conflicts) = (self.state.lock(), BTreeSet::new());
-        let environment = self.context.sessions.cluster().environment();
+        result: Option<Result<Vec<Result<Attributes, FileError>>>>,
+    ) {
+        let mut state = self.state.lock();
         state.commit_count -= 1;
-        let mut sizes_bytes = BTreeMap::new();
-        for (inode, update_result) in updated_inodes.into_iter().zip(result.iter().flatten()) {
-            let file = state.get_file(inode);
-            match update_result {
-                Ok(attributes) => {
-                    if file.has_replaced_ranges() {
-                        (self.context.replacement_count).fetch_add(1, Ordering::Relaxed);
-                    } else {
-                        file.local_versions.add_version(attributes.data_version);
-                    }
-                    file.known_version = file.known_version.max(attributes.data_version);
-                    (file.dropped_writes).record_local_version(attributes.data_version);
-                    sizes_bytes.insert(inode, attributes.size_bytes);
-                }
-                Err(_) if !file.has_committing_chunks() => {}
-                Err(FileError::WriteConflict)
-                    if !file.is_late(environment) && file.begin_merge() => {}
-                Err(FileError::WriteConflict) => _ = conflicts.insert(inode),
-                Err(error) => file.fail_writes((*error).into()),
-            }
+        if result.is_none() || result == Some(Err(Error::SessionExpired { session })) {
+            state.leases.ended_session = state.leases.ended_session.max(Some(session));
         }
-        for inode in inodes
-            .into_iter()
-            .filter(|inode| !conflicts.contains(inode))
-        {
+        for (index, inode) in inodes.into_iter().enumerate() {
             let file = state.get_file(inode);
             file.is_commit_in_flight = false;
-            match &result {
+            let result: Option<Result<Attributes>> =
+                (result.as_ref()).map(|result| Ok(result.as_ref().map_err(Clone::clone)?[index]?));
+            if let Some(Ok(attributes)) = &result {
+                file.record_commit_version(attributes.data_version);
+            }
+            match result {
                 // Dropped chunks may have been committed, so readers must fetch the extents again.
                 _ if !file.has_committing_chunks() => file.commit_count += 1,
-                Ok(_) => file.finish_commit(sizes_bytes.get(&inode).copied().unwrap_or(0)),
-                Err(Error::LeaseLost { segments }) => file.retry_commit(segments),
-                // The voters' drives are full, and have logged nothing.
-                Err(Error::File(FileError::NoSpace)) => file.retry_commit(&[]),
-                Err(Error::SessionExpired { .. }) if file.is_commit_idempotent() => {
+                Some(Ok(attributes)) => file.finish_commit(attributes.size_bytes),
+                Some(Err(Error::File(FileError::WriteConflict))) if file.begin_merge() => {}
+                Some(Err(Error::LeaseLost { segments })) => file.retry_commit(&segments),
+                // Voters whose drives are full have logged nothing.
+                None | Some(Err(Error::File(FileError::NoSpace))) => file.retry_commit(&[]),
+                Some(Err(Error::SessionExpired { .. })) if file.is_commit_idempotent() => {
                     file.retry_commit(&[])
                 }
-                Err(error) => {
+                Some(Err(error)) => {
                     tracing::error!(%inode, %error, "dropping buffered writes after a failed commit");
-                    file.fail_writes(error.clone());
+                    file.fail_writes(error);
                 }
             }
+            file.progressed.notify_waiters();
             state.release_file(inode);
         }
-        conflicts
-    }
-
-    async fn resolve_conflict(&self, inode: InodeId) {
-        let sessions = &self.context.sessions;
-        let base_version = self.access_file(inode, |file| file.get_base_version());
-        let result = ChangeReport::fetch(sessions, inode, base_version).await;
-        let mut state = self.state.lock();
-        let file = state.get_file(inode);
-        file.is_commit_in_flight = false;
-        match result {
-            _ if !file.has_committing_chunks() => {}
-            Ok(report) => file.order_writes(&report, base_version, sessions),
-            Err(error) => file.fail_writes(error),
-        }
-        state.release_file(inode);
     }
 }

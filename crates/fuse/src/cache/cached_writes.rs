@@ -14,6 +14,7 @@ use fuser::RequestId;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shinglefs_client::{ChangeKind, PAGE_BYTES};
+use shinglefs_protocol::range_lease::intersect_ranges;
 
 use crate::cache::pages::round_to_pages;
 use crate::cache::size::{POLL_INTERVAL, SIZE_CHANGE_TIMEOUT};
@@ -56,10 +57,6 @@ fn add_request(requests: &mut VecDeque<(u64, Range<u64>)>, id: u64, range: Range
         requests.pop_front();
     }
     requests.push_back((id, range));
-}
-
-fn intersect_ranges(first: &Range<u64>, second: &Range<u64>) -> Option<Range<u64>> {
-    Some(first.start.max(second.start)..first.end.min(second.end)).filter(|range| !range.is_empty())
 }
 
 impl State {
@@ -156,7 +153,7 @@ pub struct CachedWrite<'a> {
     open: &'a Arc<OpenFile>,
     range: Range<u64>,
     thread: Option<Caller>,
-    refilled_range: Option<Range<u64>>,
+    refilled_range: Mutex<Option<Range<u64>>>,
 }
 
 impl<'a> CachedWrite<'a> {
@@ -167,8 +164,18 @@ impl<'a> CachedWrite<'a> {
             open,
             range,
             thread,
-            refilled_range,
+            refilled_range: Mutex::new(refilled_range),
         }
+    }
+
+    /// Call it if the change begins again, after a wait in which the pages may have been filled.
+    pub fn find_refills(&self) {
+        self.open.cache.state.lock().add_pages(self.range.end);
+        *self.refilled_range.lock() = self
+            .open
+            .cache
+            .racing_requests
+            .find_refilled_range(&self.range);
     }
 
     fn get_indexes(&self, range: &Range<u64>) -> Range<usize> {
@@ -189,7 +196,7 @@ impl<'a> CachedWrite<'a> {
     /// Records those bytes as the base of their pages, once they are buffered.
     pub fn record_bases(&self, data: &[u8], is_append: bool) {
         let Range { start, end } = self.range;
-        let refilled_range = self.refilled_range.clone().unwrap_or(end..end);
+        let refilled_range = self.refilled_range.lock().clone().unwrap_or(end..end);
         for range in [start..refilled_range.start, refilled_range.end..end] {
             (self.open.file).record_cached_write(range.start, &data[self.get_indexes(&range)]);
         }
@@ -229,7 +236,7 @@ impl<'a> CachedWrite<'a> {
         let page_bytes = rustix::param::page_size() as u64;
         let copied_range = start.next_multiple_of(page_bytes)..end - end % page_bytes;
         let ranges = [
-            self.refilled_range.clone(),
+            self.refilled_range.lock().clone(),
             padding_range.clone(),
             is_append.then_some(copied_range),
         ];

@@ -2,6 +2,7 @@
 
 pub(crate) mod cached_writes;
 pub(crate) mod pages;
+mod recall;
 pub(crate) mod size;
 pub(crate) mod stable_size;
 pub(crate) mod state;

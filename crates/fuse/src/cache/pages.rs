@@ -11,21 +11,20 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shinglefs_client::{Client, File};
-use shinglefs_protocol::data_changes::ListDataChanges;
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::{Error, InodeId};
 use tokio::task::JoinHandle;
 
 use crate::cache::cached_writes::RacingRequests;
 use crate::cache::size::SizeChanges;
-use crate::cache::state::CacheState;
+use crate::cache::state::{CacheState, Invalidation};
 use crate::context::callers::Caller;
 use crate::context::write_leases::Openers;
 use crate::convert::RequestResult;
 use crate::kernel::loopback::LoopbackFile;
 use crate::kernel::notify::{Kernel, run_kernel_call};
 
-pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+pub use shinglefs_protocol::range_lease::WHOLE_FILE;
 
 /// Returns the pages that `range` overlaps, if any.
 pub fn round_to_pages(range: &Range<u64>) -> Option<Range<u64>> {
@@ -121,7 +120,7 @@ impl PageCache {
                 let unchanged_bytes;
                 (unchanged_bytes, new) = file.compare_fingerprint(old.unwrap_or_default()).await?;
                 let changed_ranges = match old.filter(|_| self.may_have_stores()) {
-                    Some(old) => self.list_changed_pages(old.data_version).await?,
+                    Some(old) => self.list_changed_pages(file, old.data_version).await?,
                     None => vec![WHOLE_FILE],
                 };
                 for range in changed_ranges {
@@ -144,20 +143,17 @@ impl PageCache {
     }
 
     /// Returns the pages that other mounts or abandoned requests may have changed after `data_version`.
-    async fn list_changed_pages(&self, data_version: u64) -> RequestResult<Vec<Range<u64>>> {
-        if self.has_abandoned_change.load(Ordering::Relaxed) {
+    /// While the leases of `file` are intact, each truncation or hole of another mount has dropped its pages.
+    async fn list_changed_pages(
+        &self, file: &File, data_version: u64,
+    ) -> RequestResult<Vec<Range<u64>>> {
+        if self.has_abandoned_change.load(Ordering::Relaxed) || !file.has_intact_leases() {
             return Ok(vec![WHOLE_FILE]);
         }
-        let request = ListDataChanges {
-            inode: self.inode,
-            data_version,
-            mount_id: self.client.mount_id(),
-        };
-        let changes = self.client.cluster().call_shard(&request).await?.changes;
-        let pages = changes
-            .iter()
-            .filter_map(|change| round_to_pages(&change.range));
-        Ok(RangeSet::from_iter(pages).into_iter().collect())
+        let ranges = file.list_remote_ranges(data_version).await?;
+        Ok(Vec::from_iter(RangeSet::from_iter(
+            ranges.iter().filter_map(round_to_pages),
+        )))
     }
 
     /// Whether `descriptor` of `thread` refers to this file. It blocks.
@@ -213,6 +209,12 @@ impl PageCache {
         let Some(invalidation) = self.state.lock().begin_invalidation(range.clone()) else {
             return Ok(());
         };
+        self.run_invalidation(invalidation, range, hook).await
+    }
+
+    pub async fn run_invalidation(
+        &self, invalidation: Invalidation, range: Range<u64>, hook: impl FnOnce() + Send + 'static,
+    ) -> RequestResult<()> {
         let _invalidation = self.racing_requests.record_invalidation(range);
         let (kernel, node) = (self.kernel.clone(), INodeNo(self.inode.0));
         let length_bytes = invalidation.length_bytes.unwrap_or(0);

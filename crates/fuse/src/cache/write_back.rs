@@ -1,7 +1,6 @@
 //! Makes the kernel write back the stores to shared mappings as often as the client commits writes.
 //!
-//! The kernel reports no store, and would keep it for 30 s. Until its write-back, a mount cannot tell
-//! whether it precedes another mount's change of the same bytes.
+//! The kernel reports no store, and would keep it for 30 s.
 
 use std::sync::Weak;
 use std::time::Duration;

@@ -52,6 +52,9 @@ pub struct OpenFile {
 impl OpenFile {
     pub fn new(file: File, cache: Arc<PageCache>, mode: HandleMode, flags: OpenFlags) -> Self {
         cache.state.lock().add_handle(mode);
+        if mode.is_mappable {
+            file.set_page_invalidator(Arc::<PageCache>::downgrade(&cache));
+        }
         Self {
             known_version: file.get_cached_attributes().data_version.into(),
             file,
@@ -131,7 +134,14 @@ impl OpenFile {
             .add_request(range.clone());
         self.cache.state.lock().may_be_mapped |= self.mode.is_mappable;
         let _fill = self.fills.token();
+        // An open that makes the file mappable after this drops the pages.
+        self.cache.state.lock().add_pages(range.end);
+        let mut lease = None;
+        if self.cache.state.lock().is_mappable() {
+            lease = Some(self.file.lease_pages(range.clone()).await);
+        }
         let buffers = self.read_pages(range.clone(), thread).await?;
+        drop(lease);
         self.cache.protect_fill(&range, &buffers).await;
         Ok(buffers)
     }

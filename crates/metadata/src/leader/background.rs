@@ -44,6 +44,7 @@ impl ShardLeader {
         self.advance_allocator();
         self.spawn_in_term(self.clone().run_allocator());
         self.spawn_in_term(self.clone().run_expiry());
+        self.spawn_in_term(self.clone().run_holder_logging());
         self.spawn_in_term(self.clone().run_garbage_collection());
         self.spawn_in_term(self.clone().run_transaction_recovery());
         self.spawn_in_term(self.clone().run_zone_tasks());

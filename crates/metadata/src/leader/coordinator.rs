@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use shinglefs_protocol::file::ExpectedEntry;
 use shinglefs_protocol::session::RequestId;
-use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId, TreeId};
+use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId, TreeId};
 use tokio::time::Instant;
 
 use super::keyed_mutex::KeyedGuard;
@@ -83,11 +83,13 @@ struct OpenTransaction {
 }
 
 impl ShardLeader {
+    /// Of `writer_sessions`, the one on the shard of a new file becomes its first lease holder.
     pub(crate) async fn change_namespace(
         self: Arc<Self>,
         id: RequestId,
         mut operation: Operation,
         expected_entries: Vec<ExpectedEntry>,
+        writer_sessions: &[SessionId],
     ) -> Result<RequestResult> {
         let mut is_placed_below_cap = false;
         if let Operation::Create(request) = &mut operation {
@@ -105,6 +107,10 @@ impl ShardLeader {
         let mut name_guard = None;
         loop {
             let start_time = Instant::now();
+            let inode_shard = match &operation {
+                Operation::Create(request) => request.inode_shard.unwrap_or(self.shard),
+                _ => self.shard,
+            };
             let change = Box::new(NamespaceChange {
                 operation: operation.clone(),
                 creation_time: self.environment.get_wall_time().into(),
@@ -117,6 +123,8 @@ impl ShardLeader {
                 is_placed_below_cap,
                 last_scanned_tree: Some(last_scanned_tree),
                 expected_entries: expected_entries.clone(),
+                writer: (writer_sessions.iter().copied())
+                    .find(|session| session.shard() == inode_shard),
             });
             let mut outcome = self.try_operation(id, change, &mut name_guard).await;
             if outcome == Err(FileError::CrossesQuotaTrees.into()) {

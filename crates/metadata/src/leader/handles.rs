@@ -118,12 +118,6 @@ impl HandleTable {
         })
     }
 
-    /// Whether another session than `session` is known to have `inode` open.
-    pub fn has_other_holder(&self, inode: InodeId, session: SessionId) -> bool {
-        let own_count = (self.sessions.get(&session)).map_or(0, |own| own.count_references(&inode));
-        (self.holder_counts.get(&inode)).is_some_and(|&count| count > own_count)
-    }
-
     /// Whether each session that an earlier leader has served has reported to this one since.
     pub fn are_all_asserted(&self) -> bool {
         !self.sessions.values().any(|session| session.is_unasserted)
@@ -314,8 +308,7 @@ mod tests {
     ) -> KeepAlive {
         let open_inodes = InodeList::Whole(inodes.to_vec());
         KeepAlive {
-            term_start: None,
-            has_clock_stepped: false,
+            lease_messages: None,
             credits: Default::default(),
             shard: ShardId::ROOT,
             session: SESSION,

@@ -6,9 +6,13 @@ use shinglefs_protocol::file::{
     Attributes, CreateLeasedFile, CreatedEntry, CreatedFile, DirectoryPage, FileKind,
     GetAttributes, ListDirectory, LookUp, LookUpResponse, ReadDirectory,
 };
-use shinglefs_protocol::lease::{CacheKey, LeaseHolder, Leased, Recalls, WaitForRecalls};
+use shinglefs_protocol::lease::{
+    CacheKey, LeaseHolder, Leased, POLL_HOLD_TIME, Recalls, WaitForRecalls,
+};
+use shinglefs_protocol::range_lease::{EventBatch, LONG_POLL_HOLD_TIME};
 use shinglefs_protocol::session::SessionRequest;
 use shinglefs_protocol::{InodeId, Result};
+use tokio::time::{sleep, timeout};
 
 use super::leases::Grant;
 use super::{ShardLeader, SoftState};
@@ -144,9 +148,15 @@ impl ShardLeader {
             holder,
             request,
             balance,
+            writer_sessions,
         } = mutation;
         let (parent, name) = (request.parent, request.name.clone());
-        let execution = (self.clone()).change_namespace(id, Operation::Create(request), Vec::new());
+        let execution = (self.clone()).change_namespace(
+            id,
+            Operation::Create(request),
+            Vec::new(),
+            &writer_sessions,
+        );
         let entry: CreatedEntry = self.execute_mutation(id, execution).await?;
         let credit = self.grant_creation_credit(id.session, entry.attributes.inode, balance);
         let file = CreatedFile { entry, credit };
@@ -164,7 +174,29 @@ impl ShardLeader {
     pub(crate) async fn wait_for_recalls(
         self: Arc<Self>,
         request: WaitForRecalls,
-    ) -> Result<Recalls> {
-        self.leases.wait_for_recalls(request.holder).await
+    ) -> Result<(Recalls, Option<EventBatch>)> {
+        let (holder, cursor) = (request.holder, request.event_cursor);
+        let wait_for_events = async {
+            match cursor {
+                // An elapsed timeout is the idle case, not a failure.
+                Some(cursor) => {
+                    _ = timeout(
+                        LONG_POLL_HOLD_TIME,
+                        self.range_leases.wait_for_events(cursor),
+                    )
+                    .await
+                }
+                None => sleep(POLL_HOLD_TIME).await,
+            }
+        };
+        let recalls = self
+            .leases
+            .wait_for_recalls(holder, wait_for_events)
+            .await?;
+        // The mount treats missing events as a failed poll.
+        Ok((
+            recalls,
+            cursor.and_then(|cursor| self.range_leases.list_events(cursor).ok()),
+        ))
     }
 }

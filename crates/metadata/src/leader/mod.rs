@@ -15,7 +15,6 @@ mod coordinator;
 mod credits;
 mod drain;
 mod expiry_clock;
-mod explicit_times;
 mod handles;
 mod inode_placement;
 mod keyed_mutex;
@@ -24,14 +23,13 @@ mod leases;
 mod link_searches;
 mod lock_queue;
 mod participant;
-mod pending_changes;
 mod quota_ledger;
 mod quota_refusals;
 mod quotas;
+mod range_leases;
 mod reads;
 mod sessions;
 mod trash;
-mod write_times;
 mod zone_tasks;
 mod zones;
 
@@ -115,9 +113,7 @@ pub struct ShardLeader {
     term_end: CancellationToken,
     soft_state: Mutex<SoftState>,
     leases: Leases,
-    pending_changes: pending_changes::PendingChanges,
-    /// Nothing else is locked while this is.
-    write_times: Mutex<write_times::WriteTimes>,
+    range_leases: range_leases::RangeLeases,
     intent_finished: Notify,
     lock_changed: Notify,
     /// Nothing else is locked while this is.
@@ -219,6 +215,7 @@ impl ShardLeader {
             idle_time_mutex: Default::default(),
             credits: group.read(credits::Credits::new),
             trash_limits: group.read(trash::TrashLimits::new),
+            range_leases: range_leases::RangeLeases::new(term, group.clone()),
             group,
             cluster,
             environment,
@@ -231,8 +228,6 @@ impl ShardLeader {
             term_end: CancellationToken::new(),
             soft_state: Mutex::new(soft_state),
             leases: Leases::new(term),
-            pending_changes: Default::default(),
-            write_times: Mutex::default(),
             intent_finished: Notify::new(),
             announced_closes: Mutex::default(),
             lock_changed: Notify::new(),
@@ -372,29 +367,13 @@ impl ShardLeader {
 
     async fn commit_command(
         &self,
-        mut action: Action,
+        action: Action,
         is_usage_unconfirmed: bool,
     ) -> Result<Result<Applied, Refusal>> {
-        let arrival_time = self.get_term_time();
-        self.delay_explicit_times(&action).await;
         let (keys, sender_id) = self.group.read(|state| list_changed_keys(&action, state));
         let _lease_block = self.leases.recall_keys(keys, sender_id).await;
-        let mut pending_change =
-            (self.group).read(|state| self.pending_changes.add_action(&action, state));
-        pending_change.wait_for_conflicts().await;
         if let Action::Mutate(id, _) = &action {
             self.check_eviction(id.session)?;
-        }
-        let mut appends = Vec::new();
-        if let Action::Mutate(id, Change::CommitWrites(request)) = &mut action {
-            let mount_id =
-                (self.group).read(|state| state.get_mount_id(id.session).unwrap_or_default());
-            (self.write_times.lock()).set_min_write_times(mount_id, request, arrival_time);
-            appends = self.write_times.lock().take_times(request);
-            pending_change.refused_inodes = self.read_settled(|_, state| {
-                state.mark_superseded_times(request, arrival_time);
-                Ok(state.check_changed_ranges(id.session, request))
-            })?;
         }
         // A guard, because a recovery task is aborted as soon as its intent is gone.
         let _notification = match &action {
@@ -412,21 +391,11 @@ impl ShardLeader {
             max_removed_extent_count: Some(MAX_REMOVED_EXTENT_COUNT),
             rules_version: Some(RulesVersion::default()),
             is_usage_unconfirmed,
-            term_time: Some(self.get_term_time()),
+            term_time: None,
         };
         let response = self.group.propose(command).await;
         if matches!(response, Err(Error::NotLeader { .. })) {
             self.soft_state.lock().indeterminate_proposal_count += 1;
-        }
-        // Before `pending_change` ends, which a conflicting commit waits for.
-        if !appends.is_empty()
-            && let Ok(Ok(Applied::Recorded(RequestResult {
-                response: Ok(encoded),
-                ..
-            }))) = &response
-            && let Ok(results) = codec::decode::<Vec<_>>(encoded)
-        {
-            self.write_times.lock().add_appends(appends, &results);
         }
         match response? {
             Err(Refusal::Failed(error)) => Err(error),

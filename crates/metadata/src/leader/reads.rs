@@ -7,7 +7,6 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shinglefs_protocol::data_changes::{DataChange, DataChangeKind, DataChanges, ListDataChanges};
 use shinglefs_protocol::file::{
     Attributes, DirectoryPage, ExtentPage, GetExtents, GetXattrs, OpenFile, ReadDirectory,
     ReadSymlink,
@@ -23,41 +22,6 @@ use super::ShardLeader;
 use crate::state::{ReadScope, ShardState};
 
 const MAX_PAGE_SEGMENT_COUNT: usize = 2048;
-
-/// A reply has at most 16 MiB.
-const MAX_CHANGE_LIST_BYTES: usize = (16 << 20) - 4096;
-
-/// Replaces the `changes` after the first [`MAX_CHANGE_LIST_BYTES`] with two unknown ones, which cover
-/// the removals among them and the others.
-fn summarize_oldest_changes(changes: &mut Vec<DataChange>) {
-    use DataChangeKind::{Extension, Hole, MappedPages, Stores, Truncation, Unknown, Write};
-    let mut encoded = Vec::new();
-    let listed_count = changes.iter().position(|change| {
-        shinglefs_protocol::codec::encode_into(&mut encoded, change);
-        encoded.len() > MAX_CHANGE_LIST_BYTES
-    });
-    let mut summaries = [None, None];
-    for change in changes.drain(listed_count.unwrap_or(changes.len())..) {
-        let may_be_removal = match change.kind {
-            Write(_) | MappedPages | Stores { .. } => false,
-            Truncation | Extension | Hole => true,
-            Unknown { may_be_removal } => may_be_removal,
-        };
-        let summary = summaries[usize::from(may_be_removal)].get_or_insert_with(|| DataChange {
-            mount_id: 0,
-            kind: Unknown { may_be_removal },
-            min_write_time: None,
-            ..change.clone()
-        });
-        summary.range.start = summary.range.start.min(change.range.start);
-        summary.range.end = summary.range.end.max(change.range.end);
-        if change.data_version > summary.data_version {
-            summary.data_version = change.data_version;
-            (summary.age, summary.proposal_time) = (change.age, change.proposal_time);
-        }
-    }
-    changes.extend(summaries.into_iter().flatten());
-}
 
 impl ShardLeader {
     pub(super) async fn wait_for_intents(&self, scope: ReadScope<'_>) {
@@ -122,7 +86,8 @@ impl ShardLeader {
             handle_sequence,
             inode,
         } = request;
-        self.synchronize_scope(ReadScope::Inode(inode)).await?;
+        self.synchronize_scope(ReadScope::InodeAndEntries(inode))
+            .await?;
         self.read_settled(|soft, state| {
             state.get_mount_id(session)?;
             let link_count = state.get_attributes(inode)?.link_count;
@@ -143,27 +108,6 @@ impl ShardLeader {
         let GetExtents { inode, offset } = request;
         self.read_scope(ReadScope::Inode(inode), |state| {
             state.read_extent_page(inode, offset)
-        })
-        .await
-    }
-
-    pub(crate) async fn list_data_changes(
-        self: Arc<Self>,
-        request: ListDataChanges,
-    ) -> Result<DataChanges> {
-        self.read_scope(ReadScope::Inode(request.inode), |state| {
-            let mut changes = state.list_data_changes(&request);
-            // A mount needs this bound only for the changes of an earlier leader.
-            for change in &mut changes {
-                change.min_write_time.take_if(|time| time.term == self.term);
-            }
-            let mut changes = self.write_times.lock().split_changes(&request, &changes);
-            summarize_oldest_changes(&mut changes);
-            Ok(DataChanges {
-                leader_age: self.start_time.elapsed(),
-                attributes: state.get_attributes(request.inode)?,
-                changes,
-            })
         })
         .await
     }

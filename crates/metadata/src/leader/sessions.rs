@@ -9,10 +9,11 @@ use shinglefs_protocol::session::{
     CloseSession, KeepAlive, OpenSession, Renewal, TermTime, WORKER_MOUNT_ID,
 };
 use shinglefs_protocol::{Error, Result, SessionId};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::ShardLeader;
-use crate::state::{Action, Applied};
+use crate::state::{Action, Applied, HolderChanges};
 
 /// Exceeds the interval of a mount's keep-alives.
 const MAX_RENEWAL_AGE: Duration = Duration::from_secs(5);
@@ -64,8 +65,27 @@ impl ShardLeader {
     }
 
     pub(crate) async fn close_session(self: Arc<Self>, request: CloseSession) -> Result<()> {
-        self.commit_action(Action::EndSessions(vec![request.session]))
-            .await
+        // Unlike an expired session, this one has no writes that its mount could still commit.
+        let removed = self.group.read(|state| {
+            let rows = state.lease_holders().list_rows();
+            Vec::from_iter(rows.filter(|(_, session)| *session == request.session))
+        });
+        if !removed.is_empty() {
+            let added = Vec::new();
+            (self.commit_action(Action::ChangeLeaseHolders(HolderChanges { added, removed })))
+                .await?;
+        }
+        self.end_sessions(vec![request.session]).await
+    }
+
+    async fn end_sessions(self: Arc<Self>, sessions: Vec<SessionId>) -> Result<()> {
+        // The table must learn of the commit also if the request is cancelled.
+        let (leader, (sender, receiver)) = (self.clone(), oneshot::channel());
+        self.spawn_in_term(async move {
+            let result = (leader.commit_action(Action::EndSessions(sessions.clone()))).await;
+            sender.send(result.map(|()| leader.range_leases.end_sessions(&sessions)))
+        });
+        (receiver.await).unwrap_or_else(|_| Err(self.create_not_leader_error()))
     }
 
     pub(crate) async fn renew_session(self: Arc<Self>, request: KeepAlive) -> Result<Renewal> {
@@ -77,13 +97,6 @@ impl ShardLeader {
             if mount_id != WORKER_MOUNT_ID {
                 soft.renewal_time = Some(Instant::now());
             }
-            if let Some((_, time)) = request.term_start.filter(|(term, _)| *term == self.term) {
-                self.write_times.lock().record_term_start(
-                    mount_id,
-                    time,
-                    request.has_clock_stepped,
-                );
-            }
             soft.handles.renew_session(&request, self.term)?;
             Ok(soft.handles.is_idle_time_recorded(request.session))
         })?;
@@ -92,7 +105,14 @@ impl ShardLeader {
             Box::pin(self.record_idle_times()).await?;
         }
         let time = self.get_term_time();
-        Ok(Renewal { time, credits })
+        let lease_events = (request.lease_messages)
+            .map(|batch| self.range_leases.exchange_messages(batch))
+            .transpose()?;
+        Ok(Renewal {
+            time,
+            credits,
+            lease_events,
+        })
     }
 
     async fn record_idle_times(&self) -> Result<()> {
@@ -138,7 +158,7 @@ impl ShardLeader {
 
     /// Ends the sessions whose idle time, increased by `elapsed`, exceeds the timeout, and those of
     /// mounts that were evicted before the previous call. By then, the other shards refuse their changes.
-    pub(super) async fn expire_sessions(&self, elapsed: Duration) -> Result<()> {
+    pub(super) async fn expire_sessions(self: &Arc<Self>, elapsed: Duration) -> Result<()> {
         let evicted_mounts = BTreeSet::from_iter(self.cluster.get_map().evicted_mounts.clone());
         let expired = self.read_settled(|soft, state| {
             let evicted_mounts = std::mem::replace(&mut soft.evicted_mounts, evicted_mounts);
@@ -158,6 +178,6 @@ impl ShardLeader {
             return self.record_idle_times().await;
         }
         tracing::warn!(shard = %self.shard, sessions = ?expired, "sessions expired");
-        self.commit_action(Action::EndSessions(expired)).await
+        self.clone().end_sessions(expired).await
     }
 }

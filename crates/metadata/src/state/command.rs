@@ -15,7 +15,7 @@ use shinglefs_protocol::session::{RequestId, TermTime};
 use shinglefs_protocol::trash::RestoreEntry;
 use shinglefs_protocol::{Error, FileError, InodeId, SegmentId, SessionId, ShardId, TreeId};
 
-use super::{HeldLock, QuotaAction, ReleaseSegment, RulesVersion};
+use super::{HeldLock, HolderChanges, QuotaAction, ReleaseSegment, RulesVersion};
 use crate::transaction::{
     FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
 };
@@ -37,7 +37,7 @@ pub struct Command {
     /// Whether a command that may exceed a quota yields [`Refusal::UnconfirmedUsage`].
     #[serde(default)]
     pub is_usage_unconfirmed: bool,
-    /// Dates a change of file data, also under a later leader. No command's result depends on it.
+    /// Dates a change of file data under the rules before [`RulesVersion::V7`].
     #[serde(default)]
     pub term_time: Option<TermTime>,
 }
@@ -81,6 +81,7 @@ pub enum Action {
     /// Replaces the waiters of these inodes, whose order the next leader keeps.
     RecordLockQueues(Vec<(InodeId, Vec<HeldLock>)>),
     RecordLostBlocks(RecordLostBlocks),
+    ChangeLeaseHolders(HolderChanges),
 }
 
 /// State that the leader has found to be no longer needed.
@@ -166,6 +167,9 @@ pub struct NamespaceChange {
     /// Those of a conditional request.
     #[serde(default)]
     pub expected_entries: Vec<ExpectedEntry>,
+    /// The first holder of range leases on a new file.
+    #[serde(default)]
+    pub writer: Option<SessionId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

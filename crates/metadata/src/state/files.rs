@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shinglefs_protocol::data_changes::DataChangeKind;
 use shinglefs_protocol::file::{
     Attributes, ChangeRange, CommitWrites, FileKind, FileUpdate, LIFETIME_XATTR, MAX_EXTENT_COUNT,
     MAX_FILE_SIZE_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES, Precondition, SetAttributes, SetXattr,
@@ -17,6 +16,7 @@ use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 
 use super::extents::ExtentOrigin;
 use super::inode::convert_to_timestamp;
+use super::legacy_history::recent_changes::DataChangeKind;
 use super::lifetime::parse_lifetime;
 use super::{Context, Refusal, RulesVersion, ShardState, check_condition};
 
@@ -105,11 +105,15 @@ impl ShardState {
         if let Some(uid) = request.uid {
             self.change_owner(request.inode, uid);
         }
+        let has_range_leases = self.rules_version >= RulesVersion::V7;
         let inode = self.touch_inode(request.inode, context.time);
         let old_size_bytes = inode.size_bytes;
         if let Some(size_bytes) = request.size_bytes {
             inode.size_bytes = size_bytes;
             inode.data_version += 1;
+            if has_range_leases && size_bytes <= old_size_bytes {
+                inode.device_number = inode.data_version as u32;
+            }
             inode.modification_time_ns = inode.change_time_ns;
         }
         if request.is_privilege_cleared && inode.kind != FileKind::Directory {
@@ -125,6 +129,7 @@ impl ShardState {
         }
         let attributes = inode.to_attributes(request.inode);
         if request.modification_time.is_some() {
+            self.lease_holders.record_explicit_time(request.inode);
             self.explicit_times.record_change(request.inode);
         }
         if let Some(size_bytes) = request.size_bytes {
@@ -132,6 +137,8 @@ impl ShardState {
                 true => (DataChangeKind::Truncation, u64::MAX),
                 false => (DataChangeKind::Extension, MAX_FILE_SIZE_BYTES),
             };
+            self.lease_holders
+                .record_removal(request.inode, size_bytes..end);
             self.record_removal(request.inode, size_bytes..end);
             let range = (size_bytes < end).then_some(size_bytes..end);
             self.record_data_change(request.inode, kind, range);
@@ -173,6 +180,8 @@ impl ShardState {
             file.data_version += 1;
             file.modification_time_ns = file.change_time_ns;
             if request.is_hole_punched {
+                self.lease_holders
+                    .record_removal(request.inode, request.offset..end);
                 self.record_removal(request.inode, request.offset..end);
             }
             let range = request.is_hole_punched.then_some(request.offset..end);
@@ -285,7 +294,11 @@ impl ShardState {
         let mut size_bytes = file.size_bytes;
         let origin = ExtentOrigin {
             data_version: file.data_version + 1,
-            is_exact: matches!(update.preconditions[..], [Precondition::RangesUnchanged(_)]),
+            is_exact: match update.preconditions[..] {
+                [] => self.rules_version >= RulesVersion::V7,
+                [Precondition::RangesUnchanged(_)] => true,
+                _ => false,
+            },
         };
         let has_memory = !context.is_memory_exhausted || self.rules_version >= RulesVersion::V7;
         check_condition(has_memory, FileError::NoSpace)?;
@@ -302,6 +315,7 @@ impl ShardState {
         if self.rules_version >= RulesVersion::V2 {
             self.charge_unlinked_file(update.inode);
         }
+        self.record_repeated_ranges(update, base_offset);
         for mut extent in update.extents.iter().copied() {
             extent.file_offset += base_offset;
             self.map_extent_with_origin(update.inode, extent, origin);
@@ -327,6 +341,7 @@ impl ShardState {
         let attributes = file.to_attributes(update.inode);
         self.record_update(update, base_offset);
         if !update.is_time_implicit {
+            self.lease_holders.record_explicit_time(update.inode);
             self.explicit_times.record_change(update.inode);
         }
         Ok(attributes)

@@ -46,7 +46,7 @@ pub struct Inode {
     pub uid: u32,
     pub gid: u32,
     pub link_count: u32,
-    /// A regular file has none, and keeps the version of [`ShardState::record_removal`] here.
+    /// A regular file has none, and keeps the low bits of the data version of its latest truncation here.
     pub device_number: u32,
     pub extent_count: u32,
     pub size_bytes: u64,
@@ -83,6 +83,12 @@ impl Inode {
             modification_time_ns: time_ns,
             change_time_ns: time_ns,
         }
+    }
+
+    /// Returns the data version of a regular file's latest truncation, or a later one.
+    pub fn get_truncation_version(&self) -> u64 {
+        let distance = (self.data_version as u32).wrapping_sub(self.device_number);
+        self.data_version.saturating_sub(distance.into())
     }
 
     pub fn to_attributes(&self, inode: InodeId) -> Attributes {
@@ -156,6 +162,7 @@ impl ShardState {
             hash_seed: 0,
             time: Timestamp::default(),
             tree: TreeId::NONE,
+            writer: None,
         };
         self.counters.last_sequence = InodeId::ROOT.0;
         self.create_inode(InodeId::ROOT, &template);
@@ -171,6 +178,9 @@ impl ShardState {
         }
         self.update_usage(inode, None, Some(&record));
         self.inodes.insert(inode, record);
+        if let Some(session) = template.writer {
+            self.add_lease_holder((inode, session));
+        }
         if template.mode & ANONYMOUS_BIT != 0 {
             self.orphans.insert(inode);
         }
@@ -211,6 +221,7 @@ impl ShardState {
         self.unmap_range(inode, 0..u64::MAX);
         self.store_xattrs(inode, Vec::new());
         self.store_locks(inode, Vec::new());
+        self.lease_holders.remove_inode(inode);
         self.removed_ranges.remove_inode(inode);
         self.explicit_times.remove_inode(inode);
         if let Some(directory) = &details.directory {

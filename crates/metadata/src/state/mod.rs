@@ -10,12 +10,13 @@ mod command;
 mod drive_index;
 mod entries;
 mod exclusive_leases;
-mod explicit_times;
 mod extents;
 mod files;
 mod inode;
 mod inode_ranges;
 mod intents;
+mod lease_holders;
+mod legacy_history;
 mod lifetime;
 mod link_changes;
 mod linked_trees;
@@ -28,8 +29,6 @@ mod paged_map;
 mod queries;
 mod quota_table;
 mod quotas;
-mod recent_changes;
-mod removed_ranges;
 mod reservations;
 mod restore;
 mod rules;
@@ -67,13 +66,14 @@ use inode::Inode;
 use inode_ranges::InodeRanges;
 use intents::Intent;
 pub(crate) use intents::ReadScope;
+pub use lease_holders::{HolderChanges, LeaseHolders};
+use legacy_history::{explicit_times, recent_changes, removed_ranges};
 pub use locks::{HeldLock, is_conflicting};
 pub use namespace::Plan;
 use packed_items::PackedItems;
 use paged_map::PagedMap;
 pub use quota_table::QuotaTable;
 pub use quotas::QuotaAction;
-pub(crate) use recent_changes::{collect_checked_ranges, collect_ranges};
 pub use reservations::UnwrittenBytes;
 use rules::ProvisionalLog;
 pub use rules::RulesVersion;
@@ -150,6 +150,7 @@ pub struct ShardState {
     symlinks: OrdMap<InodeId, Bytes>,
     xattrs: OrdMap<InodeId, Arc<Vec<(Bytes, Bytes)>>>,
     locks: OrdMap<InodeId, Arc<Vec<HeldLock>>>,
+    lease_holders: LeaseHolders,
     segments: OrdMap<SegmentId, Arc<Segment>>,
     zone_tasks: OrdMap<ColumnLocation, ZoneTask>,
     sessions: OrdMap<SessionId, Session>,
@@ -219,6 +220,7 @@ impl ShardState {
             + self.xattrs.len()
             + self.locks.len()
             + self.other_trees.len()
+            + self.lease_holders.count_rows()
             + self.results.len();
         let response_bytes = if self.rules_version >= RulesVersion::V3 {
             self.results.len() as u64 * RESPONSE_BYTES
@@ -248,9 +250,7 @@ impl ShardState {
         command: Command,
     ) -> Result<Applied, Refusal> {
         self.rules_version = rules_version;
-        self.recent_changes.begin_command(command.term_time);
-        self.explicit_times.proposal_time =
-            (command.term_time).filter(|_| rules_version >= RulesVersion::V6);
+        self.prepare_legacy_history(command.term_time);
         let memory_bytes = self.estimate_memory_bytes();
         if rules_version >= RulesVersion::V6 {
             self.peak_memory_bytes = self.peak_memory_bytes.max(Some(memory_bytes));
@@ -312,6 +312,7 @@ impl ShardState {
             }
             Action::MarkExtentsLost(request) => self.mark_extents_lost(&request),
             Action::RecordLostBlocks(request) => self.record_lost_blocks(&request),
+            Action::ChangeLeaseHolders(changes) => self.change_lease_holders(changes),
             Action::CollectGarbage(garbage) => self.collect_garbage(garbage, context.time),
             Action::ReleaseSegments(segments) => self.release_segments(segments),
             Action::RepairNamespace(repairs) => self.repair_namespace(context.time, repairs),

@@ -180,6 +180,7 @@ impl ShardState {
             hash_seed: change.hash_seed,
             time: change.creation_time,
             tree: self.get_tree(request.parent),
+            writer: change.writer,
         };
         let parent = self.get_inode(request.parent)?;
         if parent.mode & SETGID_BIT != 0 {

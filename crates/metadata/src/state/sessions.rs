@@ -85,6 +85,7 @@ impl ShardState {
 
     /// Drops the sessions' results, releases their locks and seals their segments (I6).
     pub(super) fn end_sessions(&mut self, sessions: &[SessionId]) {
+        self.expire_lease_holders(sessions);
         for &session in sessions {
             self.sessions.remove(&session);
             self.idle_times.remove(&session);

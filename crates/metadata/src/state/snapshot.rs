@@ -25,6 +25,7 @@ use super::entries::{Directory, Entry};
 use super::extents::ExtentLocation;
 use super::inode::{Inode, MANY_EXTENTS_COUNT};
 use super::intents::Intent;
+use super::lease_holders::{ExpiredHolder, HolderKey};
 use super::locks::HeldLock;
 use super::paged_map::Page;
 use super::quotas::TreeScan;
@@ -78,6 +79,8 @@ enum Record {
     Reservation((InodeId, Range<u64>)),
     Allotment((QuotaKey, Amount)),
     OtherTrees((InodeId, Vec<TreeId>)),
+    LeaseHolder(HolderKey),
+    ExpiredHolder((HolderKey, ExpiredHolder)),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -180,6 +183,8 @@ impl ShardState {
             .chain(changes.map(Record::RecentChange))
             .chain(self.reservations.into_rows().map(Record::Reservation))
             .chain(allotments.map(Record::Allotment))
+            .chain(self.lease_holders.live.into_iter().map(Record::LeaseHolder))
+            .chain((self.lease_holders.expired.into_iter()).map(Record::ExpiredHolder))
             .chain(self.peak_memory_bytes.map(Record::PeakMemory))
             .chain(self.loss_time_ns.map(Record::LossTime))
     }
@@ -277,6 +282,8 @@ impl ShardState {
             Record::Reservation((id, range)) => self.reservations.restore_row(id, range),
             Record::Allotment((key, amount)) => _ = self.quota_table.allotments.insert(key, amount),
             Record::OtherTrees((id, trees)) => _ = self.other_trees.insert(id, trees),
+            Record::LeaseHolder(key) => _ = self.lease_holders.live.insert(key),
+            Record::ExpiredHolder((key, row)) => _ = self.lease_holders.expired.insert(key, row),
             Record::PeakMemory(bytes) => self.peak_memory_bytes = Some(bytes),
             Record::LossTime(time_ns) => _ = self.loss_time_ns.get_or_insert(time_ns),
             Record::Trash(record) => return self.trash.restore_record(record),

@@ -53,6 +53,11 @@ impl FileState {
         (group.end == u64::MAX).then_some(AppendGroup(group.start))
     }
 
+    /// Whether buffered appends wait for the next part of their record.
+    pub(crate) fn is_inside_record(&self) -> bool {
+        self.appended_bytes > 0 && self.find_open_group().is_some()
+    }
+
     /// Whether all buffered writes are appends of the open group.
     fn has_only_open_group(&self) -> bool {
         let mut positions = (self.chunks.iter().map(|chunk| chunk.position))

@@ -2,7 +2,7 @@
 
 mod append_groups;
 pub(super) mod charges;
-pub(super) mod late_writes;
+mod leased_ranges;
 pub(super) mod stores;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,23 +11,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shinglefs_protocol::file::{FileUpdate, MAX_EXTENT_COUNT, Precondition, Timestamp};
+use shinglefs_protocol::file::{FileUpdate, Timestamp};
 use shinglefs_protocol::segment::{Extent, Lifetime, SegmentLease};
 use shinglefs_protocol::{Error, InodeId, SegmentId, SessionId};
 use shinglefs_segment::WrittenPiece;
-use shinglefs_session::ReportedClock;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
 use super::dropped_writes::DroppedWrites;
+use super::leases::FileLeases;
 use super::local_versions::LocalVersions;
 use super::refused_stores::RefusedStores;
 use super::{LockRequirement, PendingWrites, WritePosition};
-use late_writes::WriteOrder;
 use stores::{MergeState, Stores};
-
-/// A chunk that other mounts' changes have cut into more extents takes several commits.
-const MAX_CHUNK_EXTENT_COUNT: usize = MAX_EXTENT_COUNT / 4;
 
 /// Returns the size up to which consecutive writes are copied into one chunk.
 pub(super) fn get_coalescing_limit(chunk_bytes: usize) -> usize {
@@ -43,7 +39,8 @@ struct Chunk<Data = Bytes> {
     written: Option<WrittenPiece>,
     /// Set if the bytes are mapped pages.
     stores: Option<Box<Stores>>,
-    order: WriteOrder,
+    /// Whether `time` is an explicit modification time.
+    is_time_explicit: bool,
 }
 
 #[derive(Default)]
@@ -56,12 +53,17 @@ pub(super) struct FileState {
     pub(super) required_session: Option<SessionId>,
     /// By the address of their lock.
     pub(super) required_locks: BTreeMap<usize, LockRequirement>,
+    pub(super) leases: Option<Box<FileLeases>>,
+    /// The truncations in progress, during which the kernel writes back no page.
+    pub(super) truncation_count: usize,
     pub(super) commit_count: u64,
     pub(super) local_versions: LocalVersions,
     /// The latest data version that this mount has received.
     pub(super) known_version: u64,
     /// The data version after the latest truncation or `fallocate` by this mount.
     pub(super) removal_version: u64,
+    /// The data version after the latest commit of pages that this mount has rewritten in a merge.
+    pub(super) merged_version: u64,
     pub(super) dropped_writes: DroppedWrites,
     pub(super) refused_stores: RefusedStores,
     charges: charges::Charges,
@@ -88,12 +90,10 @@ pub(super) struct FileState {
     flush_sequence: u64,
     /// The number of leading chunks whose commit is in flight.
     committing_count: usize,
-    /// Set if that commit maps its only chunk just up to this offset.
-    partial_end_offset: Option<u64>,
     /// It stays set if those chunks are dropped, so that no later commit overtakes theirs.
     pub(super) is_commit_in_flight: bool,
-    /// The chunks below this sequence number have had a conflict, so the shard has reserved their ranges.
-    reservation_sequence: u64,
+    /// Another mount has set the modification time after the chunks below this sequence number.
+    superseded_sequence: u64,
     end_offset: u64,
     appended_bytes: u64,
     /// The sequence numbers of the chunks that commit together. An open group ends at `u64::MAX`.
@@ -139,7 +139,6 @@ impl FileState {
                         == stores.as_ref().map(get_version)
                     && tail.data.len() + data.len() <= get_coalescing_limit(chunk_bytes) =>
             {
-                tail.order.add_write(tail.data.len(), time);
                 tail.data.extend_from_slice(data);
                 tail.time = time;
                 tail.permit.merge(permit);
@@ -157,7 +156,7 @@ impl FileState {
                     permit,
                     written: None,
                     stores: stores.map(Box::new),
-                    order: WriteOrder::new(self.known_version, time),
+                    is_time_explicit: false,
                 });
             }
         }
@@ -198,7 +197,7 @@ impl FileState {
                 permit: permit.split(charge_bytes).expect("the count is bounded"),
                 written: None,
                 stores: None,
-                order: WriteOrder::new(self.known_version, time),
+                is_time_explicit: false,
             });
         }
     }
@@ -220,7 +219,7 @@ impl FileState {
         self.burst_bytes += length_bytes;
     }
 
-    fn close_tail(&mut self) {
+    pub(super) fn close_tail(&mut self) {
         if let Some(Chunk {
             position,
             data,
@@ -228,7 +227,7 @@ impl FileState {
             permit,
             written,
             stores,
-            order,
+            is_time_explicit,
         }) = self.tail.take()
         {
             self.push_chunk(Chunk {
@@ -238,7 +237,7 @@ impl FileState {
                 permit,
                 written,
                 stores,
-                order,
+                is_time_explicit,
             });
         }
     }
@@ -276,18 +275,13 @@ impl FileState {
     }
 
     pub(super) fn get_pending(&self) -> Option<PendingWrites> {
-        let (modification_time, order) = self
-            .tail
-            .as_ref()
-            .map(|tail| (tail.time, &tail.order))
-            .or(self.chunks.back().map(|chunk| (chunk.time, &chunk.order)))?;
+        let modification_time = (self.tail.as_ref().map(|tail| tail.time))
+            .or(self.chunks.back().map(|chunk| chunk.time))?;
         Some(PendingWrites {
             end_offset: self.end_offset,
             appended_bytes: self.appended_bytes,
             modification_time,
             change_time: self.change_time,
-            write_time: (modification_time == order.last_wall_time)
-                .then_some(order.last_write_time),
         })
     }
 
@@ -302,14 +296,8 @@ impl FileState {
         };
         let chunks = self.chunks.iter().filter_map(|chunk| {
             let (offset, overlap) = find_overlap(chunk.position, chunk.data.len())?;
-            let data = chunk.data.slice(overlap);
-            let ranges = (chunk.order).list_kept_ranges(&(offset..offset + data.len() as u64));
-            Some(ranges.into_iter().map(move |kept| {
-                let indexes = (kept.start - offset) as usize..(kept.end - offset) as usize;
-                (kept.start, data.slice(indexes))
-            }))
+            Some((offset, chunk.data.slice(overlap)))
         });
-        let chunks = chunks.flatten();
         let tail = self.tail.iter().filter_map(|tail| {
             find_overlap(tail.position, tail.data.len())
                 .map(|(offset, overlap)| (offset, Bytes::copy_from_slice(&tail.data[overlap])))
@@ -328,7 +316,7 @@ impl FileState {
     pub(super) fn set_modification_time(&mut self, time: Timestamp) -> bool {
         self.close_tail();
         let last_chunk = self.chunks.range_mut(self.committing_count..).next_back();
-        last_chunk.map(|chunk| chunk.time = time).is_some()
+        (last_chunk.map(|chunk| (chunk.time, chunk.is_time_explicit) = (time, true))).is_some()
     }
 
     /// Returns the sequence number to pass to [`Self::poll_flush`].
@@ -389,10 +377,10 @@ impl FileState {
         updates: &mut Vec<FileUpdate>,
         leases: &mut BTreeSet<SegmentLease>,
         extent_allowance: &mut usize,
-        clock: ReportedClock,
     ) -> bool {
         if self.is_commit_in_flight
             || self.has_committing_chunks()
+            || self.has_expired_leases()
             || !self.confirm_required_locks()
         {
             return false;
@@ -404,12 +392,8 @@ impl FileState {
         {
             self.fail_writes(Error::SessionExpired { session });
         }
-        let (mut chunk_count, mut partial_end_offset) = (0, None);
-        let mut max_count = self.count_compatible_chunks();
-        if self.reservation_sequence > self.first_sequence {
-            max_count = max_count.min((self.reservation_sequence - self.first_sequence) as usize);
-        }
-        let max_count = self.count_whole_chunks(max_count);
+        let mut chunk_count = 0;
+        let max_count = self.count_whole_chunks(self.count_compatible_chunks());
         for (chunk, written) in self.list_durable_chunks().take(max_count) {
             let is_append = chunk.position == WritePosition::Append;
             // With one update for each file, a conflict leaves none of its chunks committed.
@@ -420,53 +404,30 @@ impl FileState {
             {
                 break;
             }
-            let offset = chunk.position.get_offset();
-            let mut extents = chunk
-                .order
-                .clip_extents(written.to_extents(offset.unwrap_or(0)));
-            if extents.len() > MAX_CHUNK_EXTENT_COUNT && !is_append && chunk.stores.is_none() {
-                if chunk_count > 0 {
-                    break;
-                }
-                extents.truncate(MAX_CHUNK_EXTENT_COUNT);
-                partial_end_offset = extents.last().map(Extent::end_offset);
-            }
+            let extents = written.to_extents(chunk.position.get_offset().unwrap_or(0));
             if chunk_count == 0 {
                 updates.push(FileUpdate {
                     inode,
-                    extents: Vec::new(),
                     is_append,
-                    modification_time: chunk.time,
-                    is_exclusive: false,
-                    preconditions: Vec::new(),
                     is_privilege_cleared: self.has_unprivileged_write,
                     change_time: Some(self.change_time),
-                    is_time_implicit: true,
-                    write_times: Vec::new(),
-                    min_size_bytes: 0,
-                    stored_ranges: Vec::new(),
-                    write_age: None,
-                    is_time_superseded: false,
-                    local_versions: Vec::new(),
-                    send_times: Vec::new(),
-                    min_write_time: None,
+                    ..FileUpdate::default()
                 });
             }
             let update = updates.last_mut().expect("an update was pushed");
             update.modification_time = chunk.time;
-            update.min_size_bytes = update.min_size_bytes.max(chunk.get_min_size());
-            update.is_time_implicit = chunk.time == chunk.order.last_wall_time;
-            update.write_age = Some(chunk.order.last_write_time.elapsed());
+            update.is_time_implicit = !chunk.is_time_explicit;
+            update.is_time_superseded =
+                self.first_sequence + (chunk_count as u64) < self.superseded_sequence;
             if let Some(stores) = &chunk.stores {
                 update.preconditions.extend(self.list_preconditions(stores));
-                let added_count = stores.add_stored_ranges(&mut update.stored_ranges);
-                *extent_allowance = extent_allowance.saturating_sub(added_count.saturating_sub(1));
+                update.stored_ranges.extend(stores.list_stored_ranges());
+                *extent_allowance = extent_allowance.saturating_sub(stores.stored_ranges.len() / 2);
             }
             let append_offset = update.extents.last().map_or(0, Extent::end_offset);
-            let first_offset = extents.first().map_or(0, |extent| extent.file_offset);
             for mut extent in chunk.clip_extents(extents) {
                 if is_append {
-                    extent.file_offset = extent.file_offset - first_offset + append_offset;
+                    extent.file_offset += append_offset;
                 }
                 if let Some(last) = update.extents.last_mut()
                     && let Some(merged) = last.merge_adjacent(&extent)
@@ -479,26 +440,8 @@ impl FileState {
             }
             leases.extend(written.list_leases());
             chunk_count += 1;
-            if partial_end_offset.is_some() {
-                update.min_size_bytes = 0;
-                break;
-            }
         }
-        self.partial_end_offset = partial_end_offset;
         self.committing_count = chunk_count;
-        if chunk_count > 0 && self.chunks[0].stores.is_none() {
-            let update = updates.last_mut().expect("an update was pushed");
-            let base_version = self.get_base_version();
-            update.preconditions = vec![Precondition::RangesUnchanged(base_version)];
-            update.local_versions = self.local_versions.list_versions_after(base_version);
-            update.write_times = self.list_write_times(clock);
-            *extent_allowance = extent_allowance.saturating_sub(
-                update
-                    .write_times
-                    .len()
-                    .saturating_sub(update.extents.len()),
-            );
-        }
         self.is_commit_in_flight = chunk_count > 0;
         self.is_commit_in_flight
     }
@@ -514,12 +457,6 @@ impl FileState {
         self.progressed.notify_waiters();
         if self.merge.is_conflicting {
             return;
-        }
-        if let Some(end_offset) = self.partial_end_offset.take() {
-            let chunk = &mut self.chunks[0];
-            let range = chunk.get_range().start..end_offset;
-            chunk.order.omit_committed_range(range);
-            self.committing_count = 0;
         }
         let mut append_offset = size_bytes;
         let chunks = self.chunks.drain(..self.committing_count);

@@ -12,10 +12,9 @@ use rangemap::RangeSet;
 use shinglefs_protocol::Error;
 use shinglefs_protocol::file::{Precondition, StoredRange};
 use shinglefs_protocol::segment::Extent;
-use tokio::time::Instant;
 
 use super::{Chunk, FileState};
-use crate::mmap::{PAGE_BYTES, PageCopy, list_stored_ranges};
+use crate::mmap::{PAGE_BYTES, PageCopy};
 use crate::write::refused_stores::is_refusal;
 
 /// Bounds the bytes that one conflict makes a mount read.
@@ -28,8 +27,6 @@ pub(crate) struct PagePart {
     /// The page before its stores, or as it was committed at the latest merge.
     pub base: Option<PageCopy>,
     pub content: PageCopy,
-    /// No store precedes this time of the page's fill or previous write-back.
-    pub min_store_time: Option<Instant>,
 }
 
 impl PagePart {
@@ -41,6 +38,20 @@ impl PagePart {
     pub fn get_indexes(&self) -> Range<usize> {
         let offset = self.get_page_offset();
         (self.range.start - offset) as usize..(self.range.end - offset) as usize
+    }
+
+    /// Returns the range from its first to its last byte that may have a store.
+    pub fn find_stored_range(&self) -> Option<Range<u64>> {
+        let base = self.base.as_ref().and_then(PageCopy::read_page);
+        let Some((base, content)) = base.zip(self.content.read_page()) else {
+            return Some(self.range.clone());
+        };
+        let mut indexes = self
+            .get_indexes()
+            .filter(|&index| base[index] != content[index]);
+        let first = indexes.next()?;
+        let (last, offset) = (indexes.next_back().unwrap_or(first), self.get_page_offset());
+        Some(offset + first as u64..offset + last as u64 + 1)
     }
 
     pub fn is_followed_by(&self, next: &Self) -> bool {
@@ -61,29 +72,28 @@ pub(crate) struct Stores {
     /// Set by a merge.
     pub preconditions: Option<Vec<Precondition>>,
     /// Those of the `parts` before any merge.
-    pub stored_ranges: Vec<StoredRange>,
+    pub stored_ranges: Vec<Range<u64>>,
 }
 
 impl Stores {
     pub fn new(parts: Vec<PagePart>, data_version: u64) -> Self {
         Self {
-            stored_ranges: list_stored_ranges(&parts),
+            stored_ranges: parts
+                .iter()
+                .filter_map(PagePart::find_stored_range)
+                .collect(),
             parts,
             data_version,
             preconditions: None,
         }
     }
 
-    /// Appends the stored ranges within `parts` to `output`. Returns the number of new elements.
-    pub(super) fn add_stored_ranges(&self, output: &mut Vec<StoredRange>) -> usize {
-        let (old_count, part_ranges) = (output.len(), RangeSet::from_iter(self.list_ranges()));
-        for stored in &self.stored_ranges {
-            for part in part_ranges.overlapping(&stored.range) {
-                let range = part.start.max(stored.range.start)..part.end.min(stored.range.end);
-                output.push(StoredRange { range, ..*stored });
-            }
-        }
-        output.len() - old_count
+    pub(super) fn list_stored_ranges(&self) -> impl Iterator<Item = StoredRange> {
+        let ranges = RangeSet::from_iter(self.stored_ranges.iter().cloned()).into_iter();
+        ranges.map(|range| StoredRange {
+            range,
+            max_gap_bytes: 0,
+        })
     }
 
     pub fn list_ranges(&self) -> impl Iterator<Item = Range<u64>> + use<> {
@@ -110,6 +120,8 @@ pub(super) struct MergeState {
     has_task: bool,
     pub(super) has_had_stores: bool,
     pub(super) is_conflicting: bool,
+    /// The chunks below this sequence number may have bytes of other mounts.
+    rewritten_sequence: u64,
 }
 
 impl Chunk {
@@ -174,7 +186,6 @@ impl FileState {
                 continue;
             };
             self.refused_stores.record_refusal(error.clone());
-            self.refused_stores.order = Some(chunk.order.clone());
             for part in &stores.parts {
                 for range in later_ranges.gaps(&part.range) {
                     let part = PagePart {
@@ -227,6 +238,16 @@ impl FileState {
             .unwrap_or_else(|| vec![Precondition::DataVersion(data_version)])
     }
 
+    /// Call it before [`Self::finish_commit`], for a commit that has led to `data_version`.
+    pub(crate) fn record_commit_version(&mut self, data_version: u64) {
+        self.local_versions.add_version(data_version);
+        self.known_version = self.known_version.max(data_version);
+        self.dropped_writes.record_local_version(data_version);
+        if self.first_sequence < self.merge.rewritten_sequence {
+            self.merged_version = data_version;
+        }
+    }
+
     /// Returns whether the caller must start a task that serves [`Self::poll_conflict`].
     pub(crate) fn claim_merge_task(&mut self) -> bool {
         !std::mem::replace(&mut self.merge.has_task, true)
@@ -276,6 +297,8 @@ impl FileState {
             chunk.stores = Some(Box::new(merged.stores));
             if chunk.data != merged.data {
                 chunk.data = merged.data;
+                self.merge.rewritten_sequence =
+                    (self.merge.rewritten_sequence).max(self.first_sequence + index as u64 + 1);
                 self.requeue_chunk(index);
             }
         }

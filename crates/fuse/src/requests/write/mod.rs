@@ -14,7 +14,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use fuser::{FallocateFlags, RequestId};
-use shinglefs_client::{ChangeKind, Client, ErrorReport, RangeChange, WritePosition};
+use shinglefs_client::{ChangeKind, Client, ErrorReport, RangeChange, RangeLease, WritePosition};
 use shinglefs_protocol::Error;
 use tokio::task::spawn_blocking;
 
@@ -155,6 +155,25 @@ impl WriteRequest {
         }
     }
 
+    /// Ends `change` if it must wait, because a write-back waits for that change, and a recall for the write-back.
+    async fn lease_range(
+        &self, open: &OpenFile, is_append: bool, change: &mut Option<RangeChange>,
+    ) -> RequestResult<RangeLease> {
+        let position = match is_append {
+            true => WritePosition::Append,
+            false => WritePosition::At(self.range.start),
+        };
+        let (file, length_bytes) = (&open.file, self.range.end - self.range.start);
+        let copied_range = self.is_cached.then(|| self.range.clone());
+        if let Some(lease) = file.try_lease_write(position, length_bytes, copied_range.clone()) {
+            return Ok(lease);
+        }
+        *change = None;
+        // The new holder of a lost lock must not be recalled for a write that fails anyway.
+        file.confirm_locks().await?;
+        Ok(Box::pin(file.lease_write(position, length_bytes, copied_range)).await)
+    }
+
     fn get_position(&self) -> WritePosition {
         match self.is_append {
             true => WritePosition::Append,
@@ -291,7 +310,7 @@ impl FileWriter {
     ) -> RequestResult<u32> {
         let UnfinishedWrite {
             mut request,
-            mut change,
+            change,
             is_awaited,
             call,
             data_hash,
@@ -308,7 +327,10 @@ impl FileWriter {
                 .fetch_or(!open.mode.is_cached, Ordering::Relaxed);
             open.file.record_error_report(ErrorReport::Explicit);
         });
+        let mut change = Some(change);
         if let Some(data) = data? {
+            // Its predecessors may wait for a lease.
+            change.take_if(|_| !request.is_cached);
             let system_call = match call {
                 Poll::Ready(call) => call,
                 Poll::Pending => request.read_call(is_awaited).await,
@@ -340,9 +362,13 @@ impl FileWriter {
             if let Some((write, append)) = ambiguous_write.zip(queued_append.as_ref())
                 && system_call.is_none_or(|call| call.number == libc::SYS_io_uring_enter)
             {
+                // The recall commits other mounts' appends, which the check must see.
+                drop(request.lease_range(open, false, &mut change).await?);
                 Box::pin(write.check_range(open, append)).await?;
             }
-            self.prepare_change(open, &change, request.caller).await?;
+            self.clear_privileges(open, request.caller).await?;
+            let is_append = append_override.unwrap_or(request.is_append);
+            let mut lease = request.lease_range(open, is_append, &mut change).await?;
             let (mut data, _permit) = data.load_data().await?;
             if let Some(candidate) = call.filter(|_| !is_awaited && append_override.is_some())
                 && !candidate.is_asynchronous
@@ -353,10 +379,17 @@ impl FileWriter {
             {
                 call = None;
             }
-            if request.apply_flags(call) && !request.is_cached {
-                change = request.begin_change(open);
-                change.wait_for_predecessors().await;
+            request.apply_flags(call);
+            if request.is_append != is_append {
+                drop(lease);
+                lease = (request.lease_range(open, request.is_append, &mut change)).await?;
             }
+            let begun_change = change.take().unwrap_or_else(|| {
+                let change = request.begin_change(open);
+                cached_write.inspect(|write| write.find_refills());
+                change
+            });
+            begun_change.wait_for_predecessors().await;
             let record = match request.thread.filter(|_| request.is_append) {
                 Some(thread) => Some(
                     open.whole_appends
@@ -374,8 +407,12 @@ impl FileWriter {
                 && cached_write.is_some_and(CachedWrite::begin_append_group);
             // The kernel sends an `FSYNC` after a synchronous cached write.
             request.is_synchronous &= !is_first_part;
-            if let Err(error) = open.file.write_owned(request.get_position(), record).await {
-                drop(change);
+            if let Err(error) = (open
+                .file
+                .write_leased(lease, request.get_position(), record))
+            .await
+            {
+                drop(begun_change);
                 let written_bytes = match cached_write.filter(|_| !request.is_append) {
                     Some(write) => Box::pin(write.keep_dirty_prefix(request.id, &data)).await?,
                     None => 0,
@@ -390,7 +427,7 @@ impl FileWriter {
             }
             if let Some(cached_write) = cached_write {
                 cached_write.record_bases(&data, request.is_append);
-                change.record_data(data.clone());
+                begun_change.record_data(data.clone());
                 if !is_first_part {
                     open.file.end_append_group(None);
                 }
@@ -400,7 +437,8 @@ impl FileWriter {
                 .state
                 .lock()
                 .record_write_end(range.end, request.is_append);
-            change.mark_visible();
+            begun_change.mark_visible();
+            change = Some(begun_change);
         }
         match cached_write {
             Some(cached_write) => cached_write.finish_write(request.is_append).await,
@@ -449,11 +487,23 @@ impl FileWriter {
         };
         open.cache.state.lock().record_change_request(false);
         open.cache.state.lock().has_been_extended |= is_size_extended;
+        self.clear_privileges(open, filter_caller(open, caller))
+            .await?;
+        // The shard would recall the range too, but this mount's own recalls would wait for the change meanwhile.
+        let mut lease = None;
+        if is_hole_punched && open.cache.state.lock().is_mappable() {
+            let position = WritePosition::At(range.start);
+            lease = Some(
+                (open
+                    .file
+                    .lease_write(position, range.end - range.start, None))
+                .await,
+            );
+        }
         let change = open
             .file
             .begin_change(ChangeKind::Direct, changed_range.clone());
-        self.prepare_change(open, &change, filter_caller(open, caller))
-            .await?;
+        change.wait_for_predecessors().await;
         let guard = open.cache.begin_change(changed_range.clone());
         let (file, length_bytes) = (&open.file, range.end - range.start);
         let result = match flags.contains(FallocateFlags::FALLOC_FL_ZERO_RANGE) {
@@ -467,6 +517,7 @@ impl FileWriter {
             }
         };
         guard.finish_change(&result);
+        drop(lease);
         result?;
         if is_hole_punched {
             // The kernel zeroes the hole's partial pages after the reply, when another mount may have written there.
@@ -480,10 +531,9 @@ impl FileWriter {
         open.cache.prepare_extension(range.end).await
     }
 
-    async fn prepare_change(
-        &self, open: &OpenFile, change: &RangeChange, caller: Option<UnprivilegedCaller>,
+    async fn clear_privileges(
+        &self, open: &OpenFile, caller: Option<UnprivilegedCaller>,
     ) -> RequestResult<()> {
-        change.wait_for_predecessors().await;
         if let Some(caller) = caller {
             let mode = open.file.get_cached_attributes().mode;
             caller

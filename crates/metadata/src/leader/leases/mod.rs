@@ -10,7 +10,7 @@ mod table;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::Result;
-use shinglefs_protocol::lease::{LeaseHolder, Leased, POLL_HOLD_TIME, Recalls};
+use shinglefs_protocol::lease::{LeaseHolder, Leased, Recalls};
 
 pub use changed_keys::list_changed_keys;
 pub use table::Grant;
@@ -70,12 +70,20 @@ impl Leases {
         Some(block)
     }
 
-    pub async fn wait_for_recalls(&self, holder: LeaseHolder) -> Result<Recalls> {
+    /// Waits for a recall that a change needs acknowledged, or for `other_event`.
+    pub async fn wait_for_recalls(
+        &self,
+        holder: LeaseHolder,
+        other_event: impl Future<Output = ()>,
+    ) -> Result<Recalls> {
         let receiver = self.table.lock().watch_recalls(holder)?;
         if let Some(mut receiver) = receiver {
             let recall = receiver.wait_for(|count| *count > holder.acknowledged.recall_count);
-            // An elapsed timeout is the idle case, not a failure.
-            let _ = tokio::time::timeout(POLL_HOLD_TIME, recall).await;
+            tokio::select! {
+                biased;
+                _ = recall => {}
+                () = other_event => {}
+            }
         }
         self.table.lock().list_recalls(holder)
     }

@@ -1,13 +1,13 @@
 //! The fixture and the invariant checker that the state machine's tests share.
 
 mod data;
+mod lease_holders;
 mod lifetimes;
 mod limits;
 mod longevity;
 mod namespace_model;
 mod preconditions;
 mod quotas;
-mod recent_changes;
 mod stored_logs;
 mod transactions;
 
@@ -164,6 +164,7 @@ impl TestShard {
             is_placed_below_cap: false,
             last_scanned_tree: None,
             expected_entries: Vec::new(),
+            writer: None,
         })
     }
 

@@ -7,17 +7,14 @@
 use std::ops::Range;
 
 use imbl::OrdMap;
-use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::data_changes::APPEND_RANGE;
-use shinglefs_protocol::file::MAX_FILE_SIZE_BYTES;
 use shinglefs_protocol::session::TermTime;
 
-use super::{RulesVersion, ShardState};
+use crate::state::{RulesVersion, ShardState};
 
 /// They take about 13 MiB.
-pub(super) const MAX_REMOVAL_COUNT: usize = 64 * 1024;
+pub(crate) const MAX_REMOVAL_COUNT: usize = 64 * 1024;
 /// Stands for this data version and all later ones.
 const SATURATED_VERSION: u32 = u32::MAX;
 /// Stands for the version of a removal that has [`SATURATED_VERSION`] and no row.
@@ -26,10 +23,10 @@ const UNKNOWN_VERSION: u64 = u64::MAX;
 const FILE_RANGE: Range<u64> = 0..u64::MAX;
 
 /// The inode and the resulting data version.
-pub(super) type RemovalKey = (InodeId, u64);
+pub(crate) type RemovalKey = (InodeId, u64);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct RemovedRange {
+pub(crate) struct RemovedRange {
     /// Orders the removals of a shard.
     sequence: u64,
     /// The data version of the file's preceding removal, or 0.
@@ -39,22 +36,22 @@ pub(super) struct RemovedRange {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct RemovedRanges {
+pub(crate) struct RemovedRanges {
     rows: OrdMap<RemovalKey, RemovedRange>,
     /// Derived: the keys of `rows` by sequence.
     keys: OrdMap<u64, RemovalKey>,
 }
 
 impl RemovedRanges {
-    pub(super) fn count_rows(&self) -> usize {
+    pub(crate) fn count_rows(&self) -> usize {
         self.rows.len()
     }
 
-    pub(super) fn into_rows(self) -> impl Iterator<Item = (RemovalKey, RemovedRange)> + Send {
+    pub(crate) fn into_rows(self) -> impl Iterator<Item = (RemovalKey, RemovedRange)> + Send {
         self.rows.into_iter()
     }
 
-    pub(super) fn insert_row(&mut self, key: RemovalKey, row: RemovedRange) {
+    pub(crate) fn insert_row(&mut self, key: RemovalKey, row: RemovedRange) {
         self.keys.insert(row.sequence, key);
         self.rows.insert(key, row);
         if self.keys.len() > MAX_REMOVAL_COUNT
@@ -65,7 +62,7 @@ impl RemovedRanges {
         }
     }
 
-    pub(super) fn remove_inode(&mut self, inode: InodeId) {
+    pub(crate) fn remove_inode(&mut self, inode: InodeId) {
         while let Some((&key, row)) = self.rows.get_next(&(inode, 0))
             && key.0 == inode
         {
@@ -77,8 +74,8 @@ impl RemovedRanges {
 
 impl ShardState {
     /// Records that a truncation or a hole has led to the present data version of the regular file `inode`.
-    pub(super) fn record_removal(&mut self, inode: InodeId, range: Range<u64>) {
-        if self.rules_version < RulesVersion::V5 {
+    pub(crate) fn record_removal(&mut self, inode: InodeId, range: Range<u64>) {
+        if !(RulesVersion::V5..RulesVersion::V7).contains(&self.rules_version) {
             return;
         }
         let previous_version = self.get_last_removal_version(inode);
@@ -110,37 +107,5 @@ impl ShardState {
         let keys = (inode, u64::from(version))..=(inode, u64::MAX);
         let last_row = self.removed_ranges.rows.get_prev(keys.end());
         (last_row.filter(|(key, _)| keys.contains(key))).map_or(UNKNOWN_VERSION, |(key, _)| key.1)
-    }
-
-    /// Returns the bytes that the changes of `inode` after `base_version`, up to `max_version`, may have removed,
-    /// and the proposal time of the last one that covers [`APPEND_RANGE`], if that is known.
-    ///
-    /// Rules before [`RulesVersion::V5`] have recorded none, but no mount keeps a buffered write across an upgrade.
-    pub(super) fn collect_removed_ranges(
-        &self,
-        inode: InodeId,
-        base_version: u64,
-        max_version: u64,
-    ) -> (RangeSet<u64>, Option<TermTime>) {
-        let (mut ranges, mut truncation_time) = (RangeSet::new(), None);
-        let mut version = self.get_last_removal_version(inode);
-        while version > base_version {
-            let Some(row) = self.removed_ranges.rows.get(&(inode, version)) else {
-                // `UNKNOWN_VERSION` exceeds each `base_version`, so it would fail appends indefinitely.
-                ranges.insert(match version {
-                    UNKNOWN_VERSION => 0..MAX_FILE_SIZE_BYTES,
-                    _ => FILE_RANGE,
-                });
-                break;
-            };
-            if version <= max_version && !row.range.is_empty() {
-                if row.range.end == APPEND_RANGE.end && !ranges.overlaps(&APPEND_RANGE) {
-                    truncation_time = row.proposal_time;
-                }
-                ranges.insert(row.range.clone());
-            }
-            version = row.previous_version;
-        }
-        (ranges, truncation_time)
     }
 }

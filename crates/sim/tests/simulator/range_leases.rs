@@ -1,10 +1,11 @@
-//! Buffered writes that commit after another mount has changed their file.
+//! The order of buffered writes and other mounts' changes, with live, isolated and dead holders.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use shinglefs_client::{Access, WritePosition};
-use shinglefs_protocol::file::SetAttributes;
+use shinglefs_client::{Access, Client, File, WritePosition};
+use shinglefs_protocol::file::{RenameEntry, RenameMode, SetAttributes, Timestamp};
+use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_sim::files::{create_path, describe_inode, read_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
@@ -25,7 +26,11 @@ enum Step {
     CommitWrite(u64),
     /// Client 1 empties the file.
     TruncateFile,
+    /// Client 1 punches two bytes.
+    PunchHole(u64),
+    /// A conflicting step of client 1 then waits for the end of the session of client 0.
     IsolateWriter,
+    HealPartitions,
     WaitSeconds(u64),
     KillLeader,
     RestartNodes,
@@ -70,6 +75,11 @@ fn assert_outcome(steps: &[Step], expected_result: Result<()>, expected_content:
                 };
                 client.set_attributes(changes).await.unwrap();
             }),
+            PunchHole(offset) => cluster.run_on_client(1, async move |client| {
+                let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
+                file.change_range(offset, 2, true, false).await.unwrap();
+            }),
+            HealPartitions => cluster.network.heal_partitions(),
             IsolateWriter => cluster
                 .network
                 .isolate_host(&cluster.hosts[node_count].name),
@@ -101,126 +111,171 @@ fn assert_outcome(steps: &[Step], expected_result: Result<()>, expected_content:
 }
 
 #[test]
-fn rewritten_file_is_kept_after_a_partition_of_any_length() {
-    for (write, seconds, expected) in [
-        (BufferWrite(1), 0, Ok(())),
-        (BufferAppend, 0, Ok(())),
-        (BufferWrite(1), 8, CONFLICT),
-        (BufferWrite(9), 8, CONFLICT),
-        (BufferAppend, 8, CONFLICT),
-        (BufferWrite(1), 40, CONFLICT),
-    ] {
-        let steps = [
-            IsolateWriter,
-            write,
-            TruncateFile,
-            CommitWrite(0),
-            WaitSeconds(seconds),
-        ];
-        assert_outcome(&steps, expected, "bb");
-    }
-}
-
-#[test]
-fn later_write_is_kept() {
+fn changes_take_effect_in_the_order_of_their_calls() {
     assert_outcome(&[TruncateFile, BufferWrite(0), RestartNodes], Ok(()), "aa");
     assert_outcome(&[BufferWrite(0), CommitWrite(1)], Ok(()), "abb");
     assert_outcome(&[CommitWrite(1), BufferWrite(0)], Ok(()), "aab");
-    for fault in [KillLeader, RestartNodes] {
-        let steps = [
-            IsolateWriter,
-            BufferWrite(0),
-            CommitWrite(0),
-            fault,
-            WaitSeconds(8),
-        ];
-        assert_outcome(&steps, CONFLICT, "bb");
-    }
-}
-
-#[test]
-fn truncation_removes_only_earlier_appends() {
+    assert_outcome(&[BufferWrite(0), PunchHole(1)], Ok(()), "a\0");
+    assert_outcome(&[BufferAppend, CommitWrite(1)], Ok(()), "abb");
     let steps = [BufferAppend, TruncateFile, CommitWrite(0), BufferAppend];
     assert_outcome(&steps, Ok(()), "bbaa");
 }
 
 #[test]
-fn change_of_leader_fails_only_the_write_that_precedes_a_change() {
-    for fault in [KillLeader, RestartNodes] {
-        let steps = [
-            IsolateWriter,
-            BufferWrite(1),
-            TruncateFile,
-            CommitWrite(0),
-            fault,
-        ];
-        assert_outcome(&steps, CONFLICT, "bb");
-        let steps = [
-            IsolateWriter,
-            TruncateFile,
-            BufferWrite(0),
-            fault,
-            WaitSeconds(8),
-        ];
-        assert_outcome(&steps, Ok(()), "aa");
-    }
-}
-
-#[test]
-fn change_of_leader_keeps_the_order_of_overlapping_writes() {
-    for offset_ms in [-60_000, 0, 60_000] {
+fn order_survives_a_change_of_leader_and_a_skewed_clock() {
+    for (offset_ms, fault) in [
+        (-60_000, KillLeader),
+        (0, RestartNodes),
+        (60_000, KillLeader),
+    ] {
         let mut steps = vec![
             CommitWrite(0),
             SetClockOffsetMs(offset_ms),
-            WaitSeconds(4),
             BufferWrite(1),
+            fault,
             CommitWrite(0),
-            KillLeader,
         ];
         assert_outcome(&steps, Ok(()), "bba");
-        steps.insert(5, BufferWrite(0));
+        steps.push(BufferWrite(0));
         assert_outcome(&steps, Ok(()), "aaa");
     }
 }
 
 #[test]
-fn later_write_is_kept_despite_a_skewed_clock() {
-    for offset_ms in [-60_000, 60_000] {
+fn holder_keeps_its_writes_across_a_partition_within_its_session() {
+    for (write, expected) in [(BufferWrite(1), "bba"), (BufferAppend, "bb")] {
         let steps = [
+            write,
+            IsolateWriter,
+            WaitSeconds(20),
+            HealPartitions,
             CommitWrite(0),
-            SetClockOffsetMs(offset_ms),
-            WaitSeconds(4),
-            BufferWrite(0),
-            CommitWrite(1),
         ];
-        assert_outcome(&steps, Ok(()), "abb");
+        assert_outcome(&steps, Ok(()), expected);
     }
 }
 
 #[test]
-fn late_write_without_a_conflict_commits() {
+fn expired_holder_never_replaces_a_later_change() {
+    for write in [BufferWrite(1), BufferWrite(9), BufferAppend] {
+        let steps = [IsolateWriter, write, TruncateFile, CommitWrite(0)];
+        assert_outcome(&steps, CONFLICT, "bb");
+    }
+    for fault in [WaitSeconds(1), KillLeader, RestartNodes] {
+        let steps = [IsolateWriter, BufferWrite(0), CommitWrite(0), fault];
+        assert_outcome(&steps, CONFLICT, "bb");
+    }
+    assert_outcome(&[IsolateWriter, BufferWrite(0), PunchHole(0)], CONFLICT, "");
+}
+
+#[test]
+fn expired_holder_commits_without_a_conflict() {
     for (first, second, fault, expected) in [
-        (CommitWrite(1), BufferWrite(0), KillLeader, "aab"),
+        (BufferWrite(0), WaitSeconds(40), KillLeader, "aa"),
         (BufferWrite(0), CommitWrite(2), RestartNodes, "aabb"),
+        (BufferWrite(0), PunchHole(2), RestartNodes, "aa"),
         (BufferAppend, CommitWrite(0), KillLeader, "bbaa"),
     ] {
-        assert_outcome(
-            &[IsolateWriter, first, second, fault, WaitSeconds(35)],
-            Ok(()),
-            expected,
-        );
+        let steps = [TruncateFile, first, IsolateWriter, second, fault];
+        assert_outcome(&steps, Ok(()), expected);
     }
 }
 
+/// Returns the inode of `file`, to whose first bytes client 0 has a buffered write.
+fn start_holder(cluster: &mut Cluster) -> (InodeId, File) {
+    let file = cluster.run_on_client(0, async |client| {
+        let path = create_path(InodeId::ROOT, "file");
+        let creation = client.create_file(describe_inode(&path), Access::ReadWrite);
+        let file = creation.await.unwrap();
+        file.write(WritePosition::At(0), b"aa").await.unwrap();
+        file
+    });
+    (file.get_cached_attributes().inode, file)
+}
+
+async fn measure_write(client: &Client, inode: InodeId, offset: u64) -> Duration {
+    let start_time = Instant::now();
+    let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
+    file.write(WritePosition::At(offset), b"bb").await.unwrap();
+    file.close().await.unwrap();
+    start_time.elapsed()
+}
+
 #[test]
-fn later_write_fails_a_writer_that_was_disconnected() {
-    let steps = [
-        IsolateWriter,
-        BufferWrite(0),
-        CommitWrite(0),
-        WaitSeconds(6),
-    ];
-    assert_outcome(&steps, CONFLICT, "bb");
+fn dead_holder_delays_only_conflicting_calls() {
+    const MAX_DURATION: Duration = Duration::from_secs(2);
+    let mut cluster = Cluster::start(1, ClusterOptions::default());
+    let (inode, _file) = start_holder(&mut cluster);
+    cluster.run_on_client(1, async move |client| {
+        measure_write(&client, inode, 10).await
+    });
+    cluster.kill_process(cluster.options.node_count);
+    cluster.run_on_client(1, async move |client| {
+        let (start_time, path) = (Instant::now(), create_path(InodeId::ROOT, "file"));
+        let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
+        measure_write(&client, inode, 20).await;
+        let temporary = describe_inode(&create_path(InodeId::ROOT, "new"));
+        client
+            .create_file(temporary, Access::ReadWrite)
+            .await
+            .unwrap();
+        let rename = RenameEntry {
+            source_parent: InodeId::ROOT,
+            source_name: "new".into(),
+            target_parent: InodeId::ROOT,
+            target_name: path.1,
+            mode: RenameMode::Replace,
+        };
+        client.rename_entry(rename).await.unwrap();
+        assert!(start_time.elapsed() < MAX_DURATION);
+        let duration = measure_write(&client, inode, 0).await;
+        let expected = SESSION_TIMEOUT / 2..SESSION_TIMEOUT + MAX_DURATION;
+        assert!(expected.contains(&duration), "{duration:?}");
+        drop(file);
+    });
+}
+
+#[test]
+fn closed_file_does_not_wait_for_its_dead_writer() {
+    let mut cluster = Cluster::start(1, ClusterOptions::default());
+    let (inode, file) = start_holder(&mut cluster);
+    cluster.run_on_client(0, async move |_| file.close().await.unwrap());
+    cluster.run_for(Duration::from_secs(3));
+    cluster.kill_process(cluster.options.node_count);
+    let leader = list_voters(&mut cluster, ROOT_GROUP)[0];
+    cluster.start_node(leader);
+    let write = async move |client| measure_write(&client, inode, 0).await;
+    assert!(cluster.run_on_client(1, write) < SESSION_TIMEOUT / 3);
+}
+
+#[test]
+fn explicit_time_outlasts_earlier_writes() {
+    for is_isolated in [false, true] {
+        let mut cluster = Cluster::start(1, ClusterOptions::default());
+        let (inode, file) = start_holder(&mut cluster);
+        if is_isolated {
+            let host = &cluster.hosts[cluster.options.node_count];
+            cluster.network.isolate_host(&host.name);
+        }
+        let changes = SetAttributes {
+            inode,
+            modification_time: Some(Timestamp {
+                seconds: 7,
+                nanoseconds: 0,
+            }),
+            ..SetAttributes::default()
+        };
+        cluster.run_on_client(1, async move |client| {
+            client.set_attributes(changes).await.unwrap()
+        });
+        cluster.network.heal_partitions();
+        let attributes = cluster.run_on_client(0, async move |client| {
+            file.close().await.unwrap();
+            client.get_attributes(inode).await.unwrap()
+        });
+        let actual = (attributes.size_bytes, attributes.modification_time.seconds);
+        assert_eq!(actual, (2, 7));
+    }
 }
 
 #[test]

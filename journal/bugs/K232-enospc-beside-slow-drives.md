@@ -12,15 +12,24 @@ On ten nodes at 86% full, two drives became 100 times slower. Overwrites stopped
 
 Each copy needs the slow drives. Its queued appends exceed their timeout of 15 s, so its destination is given up, and the cleaner's reserve is then in unfinished segments.
 
-## Partial fix
+## First attempts
 
 Beside a faulty node, [slow progress](K18-full-cluster-loses-its-reserves.md) causes `ENOSPC` no earlier than no progress does. The error now comes after 116 s.
 
-## Why it stays open
-
-A fix was built: an append to a slow drive of a running node had 120 s, a copy's write had 600 s, and running copies deferred `ENOSPC` for as long.
+A second fix was built: an append to a slow drive of a running node had 120 s, a copy's write had 600 s, and running copies deferred `ENOSPC` for as long.
 No append and no write failed any more, but no overwrite completed in 210 s either, against eight without the change. That replaced an error by a hang, so it was dropped.
 
-## Test
+## Fix
 
-The scenario `K232`, which is expected to fail in some runs.
+[No timeout causes `ENOSPC`](../enospc.md) any more. The writers wait, and `status` says that the cleaner depends on slow drives.
+
+Excluding those drives from the cleaner's destinations was rejected: at 6+2, the other eight nodes hold only 60% of the capacity.
+
+## What stays open
+
+The wait is long. Two runs completed two and five overwrites in the 150 s of the fault, and the first logged 78 appends that timed out. The slow drives limit the rate in any design, but each timeout also wastes a destination.
+The next thing to try is one stripe in flight per slow drive for all copies together, so that no append queues for 15 s.
+
+## Tests
+
+The scenario `K232`, which also checks the status and the recovery, and `allocator::admission`.

@@ -1,6 +1,6 @@
 """At 86% full, two of ten drives become 100 times slower while files are overwritten in place.
-After about 120 s, the writes fail with ENOSPC, although the live bytes have not grown: the appends
-of the cleaner time out, and its copies lose the destinations that they took from the reserve.
+The live bytes do not grow, so no write may fail with ENOSPC, however slow the cleaner is. `status`
+names the drives as the cause of the wait, and the writes continue once those have recovered.
 
 --control leaves the drives at their normal speed.
 """
@@ -9,7 +9,7 @@ import random
 import threading
 import time
 
-from harness.calls import get_outcome, start_thread
+from harness.calls import get_outcome, start_thread, wait_until
 from harness.cluster import log
 from harness.files import MIB, generate_bytes, write_file
 from harness.scenario import IS_CONTROL, run_scenario
@@ -45,10 +45,19 @@ def check_cluster(cluster):
     if errors:
         cluster.log_admin("status")
         return f"{errors[0]} after {time.monotonic() - start_time:.0f} s at 86% full"
+    if not IS_CONTROL:
+        if not wait_until(lambda: "depends on slow drives" in cluster.format_status(), 30):
+            return f"the cause of the wait is not named: {cluster.format_status()}"
+        for node in (0, 1):
+            cluster.inject_fault(node, 0, "slow:1")
+    expected_count = len(success_times) + 5 * WRITER_COUNT
+    if not wait_until(lambda: len(success_times) >= expected_count, 90) or errors:
+        return f"the writes have not recovered: errors={errors}, {cluster.format_status()}"
 
 
 run_scenario(
     check_cluster,
+    timeout=450,
     nodes=10,
     mounts=1,
     drives_per_node=1,

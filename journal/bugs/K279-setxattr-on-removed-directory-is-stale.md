@@ -14,16 +14,17 @@ A shard keeps only regular files for their descriptors. The mount allowed for th
 
 ## Fix
 
-The mount applies a change of a deleted inode to a list in its own node, and answers reads from that list until the kernel forgets the node.
+`OPENDIR` registers a handle on the shard, which keeps a removed directory and its attributes as it keeps a file. A working directory, an `O_PATH` descriptor and a FIFO send no open.
+Once their inode is deleted, calls on their extended attributes fail with `ESTALE`.
 
-## Why it stays open
+## Failed attempts
 
-The list starts empty: attributes from before the removal are deleted with the inode. Keeping a directory on its shard while it is open has not been tried.
+The first fix applied changes to a list in the mount's node. That list started empty, so earlier attributes vanished without an error. Fetching them before an `rmdir` would miss another mount's removal.
 
 ## Cost
 
-16 bytes for each inode that the kernel holds.
+A removed directory counts as an inode until its last descriptor is closed.
 
 ## Tests
 
-`K279_setxattr_on_removed_directory_is_stale`. `K279_removed_directory_loses_attributes` is expected to fail.
+The `K279` scenarios.

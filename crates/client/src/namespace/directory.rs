@@ -11,7 +11,7 @@ use shinglefs_protocol::file::{DirectoryEntry, DirectoryPage, ReadDirectory};
 use shinglefs_protocol::maintenance::FindName;
 use shinglefs_protocol::{InodeId, Result};
 
-use crate::Client;
+use crate::{Client, OpenHandle};
 
 pub struct Directory {
     client: Client,
@@ -44,6 +44,14 @@ impl Client {
             .call_shard(&request)
             .await?
             .map(|name| (parent, name)))
+    }
+
+    /// Keeps `directory` on its shard, also after its removal, until the result is dropped. It also updates
+    /// the cached times and link count, which no lease covers.
+    pub async fn hold_directory(&self, directory: InodeId) -> Result<OpenHandle> {
+        let (handle, page) = self.state.sessions.open_file(directory).await?;
+        self.leases().refresh_parent(page.attributes);
+        Ok(handle)
     }
 
     pub fn open_directory(&self, inode: InodeId) -> Directory {

@@ -7,7 +7,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use bytes::Bytes;
 use fuser::INodeNo;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -37,8 +36,6 @@ pub struct Node {
     pub permissions: KernelPermissions,
     /// The latest that the kernel was told, unless it is a regular file.
     attributes: Option<Box<Attributes>>,
-    /// The extended attributes that were set after the shard had deleted the inode.
-    pub local_xattrs: Box<[(Bytes, Bytes)]>,
     /// Where and when threads outside the mount's pid namespace have last found it.
     pub anonymous_lookups: Vec<(Location, Instant)>,
     /// No call has held the lock of this directory since before this time.
@@ -181,7 +178,6 @@ impl Nodes {
             location,
             permissions: KernelPermissions::new(attributes.permissions()),
             attributes: (attributes.kind != FileKind::Regular).then(|| Box::new(*attributes)),
-            local_xattrs: Box::default(),
             anonymous_lookups: Vec::new(),
             unlocked_time: Instant::now(),
             cache: (attributes.kind == FileKind::Regular).then(create_cache),

@@ -6,17 +6,23 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use fuser::{Errno, FileHandle, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use shinglefs_client::{Client, Directory};
+use shinglefs_client::{Client, Directory, OpenHandle};
 use shinglefs_protocol::file::DirectoryEntry;
 use shinglefs_protocol::{Error, FileError, InodeId};
 
 use crate::convert::{RequestResult, to_entry_error};
 use crate::inodes::table::Nodes;
 
+struct OpenDirectory {
+    listing: Arc<Directory>,
+    /// Keeps the attributes on the shard after a removal. `None` if the inode was deleted before the open.
+    _handle: Option<OpenHandle>,
+}
+
 pub struct DirectoryHandles {
     client: Client,
     nodes: Arc<Nodes>,
-    directories: Mutex<FxHashMap<u64, Arc<Directory>>>,
+    directories: Mutex<FxHashMap<u64, OpenDirectory>>,
     next_handle: AtomicU64,
 }
 
@@ -32,12 +38,16 @@ impl DirectoryHandles {
 
     /// Refreshes the directory's times, by which an archiver detects a change during its listing.
     pub async fn open_directory(&self, node: INodeNo, inode: InodeId) -> RequestResult<FileHandle> {
-        match self.client.refresh_directory(inode).await {
-            Ok(()) | Err(Error::File(FileError::StaleInode)) => {}
-            Err(error) => return Err(error.into()),
-        }
+        let hold = self.client.hold_directory(inode);
+        let shard_handle = match tokio::try_join!(hold, self.client.refresh_directory(inode)) {
+            Err(Error::File(FileError::StaleInode)) => None,
+            result => Some(result?.0),
+        };
         let handle = self.next_handle.fetch_add(1, Ordering::Relaxed);
-        let directory = Arc::new(self.client.open_directory(inode));
+        let directory = OpenDirectory {
+            listing: Arc::new(self.client.open_directory(inode)),
+            _handle: shard_handle,
+        };
         self.directories.lock().insert(handle, directory);
         self.nodes.directories.write().add_handle(node);
         Ok(FileHandle(handle))
@@ -51,7 +61,7 @@ impl DirectoryHandles {
             .directories
             .lock()
             .get(&handle.0)
-            .cloned()
+            .map(|directory| directory.listing.clone())
             .ok_or(Errno::EBADF)?;
         directory
             .list_entries(after_cookie, max_count)

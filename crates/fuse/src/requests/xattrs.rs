@@ -4,9 +4,9 @@ use bytes::Bytes;
 use fuser::{Errno, XattrFlags};
 use rustix::thread::CapabilitySet;
 use shinglefs_client::Client;
+use shinglefs_protocol::InodeId;
 pub use shinglefs_protocol::file::is_xattr_supported;
-use shinglefs_protocol::file::{MAX_XATTR_BYTES, SetXattr, XattrPrecondition};
-use shinglefs_protocol::{Error, FileError, InodeId};
+use shinglefs_protocol::file::{SetXattr, XattrPrecondition};
 
 use crate::context::RequestContext;
 use crate::convert::RequestResult;
@@ -15,11 +15,7 @@ use crate::inodes::table::Nodes;
 /// The extended attributes of one inode.
 pub struct Xattrs<'a> {
     client: &'a Client,
-    nodes: &'a Nodes,
-    node_id: InodeId,
     inode: InodeId,
-    /// A shard keeps only regular files for their descriptors.
-    may_be_deleted: bool,
 }
 
 fn is_trusted(name: &[u8]) -> bool {
@@ -35,35 +31,10 @@ fn join_xattr_names(xattrs: &[(Bytes, Bytes)], is_administrator: bool) -> Vec<u8
         .collect()
 }
 
-/// Returns the result of `request` on the `xattrs` of a deleted inode.
-fn apply_change(
-    xattrs: &[(Bytes, Bytes)], request: SetXattr,
-) -> RequestResult<Vec<(Bytes, Bytes)>> {
-    let mut result = xattrs.to_vec();
-    result.retain(|(name, _)| *name != request.name);
-    match (request.precondition, result.len() < xattrs.len()) {
-        (XattrPrecondition::Absent, true) => return Err(Errno::EEXIST.into()),
-        (XattrPrecondition::Present, false) => return Err(Errno::ENODATA.into()),
-        _ => result.extend(request.value.map(|value| (request.name, value))),
-    }
-    let lengths = result.iter().map(|(name, value)| name.len() + value.len());
-    match lengths.sum::<usize>() <= MAX_XATTR_BYTES {
-        true => Ok(result),
-        false => Err(Error::File(FileError::AttributeTooLarge).into()),
-    }
-}
-
 impl<'a> Xattrs<'a> {
-    pub fn new(client: &'a Client, nodes: &'a Nodes, node: fuser::INodeNo) -> Self {
+    pub fn new(client: &'a Client, nodes: &Nodes, node: fuser::INodeNo) -> Self {
         let inode = nodes.resolve_alias(node);
-        let may_be_deleted = nodes.find_attributes(node).is_some();
-        Self {
-            client,
-            nodes,
-            node_id: InodeId(node.0),
-            inode,
-            may_be_deleted,
-        }
+        Self { client, inode }
     }
 
     /// A `value` of `None` removes the attribute.
@@ -85,20 +56,13 @@ impl<'a> Xattrs<'a> {
             value,
             precondition,
         };
-        match self.client.set_xattr(request.clone()).await {
-            Err(Error::File(FileError::StaleInode)) if self.may_be_deleted => (self.nodes)
-                .access_node(self.node_id, |node| {
-                    node.local_xattrs = apply_change(&node.local_xattrs, request)?.into();
-                    Ok(())
-                })
-                .ok_or(Errno::ESTALE)?,
-            result => Ok(result?),
-        }
+        Ok(self.client.set_xattr(request).await?)
     }
 
     pub async fn get_value(&self, name: Bytes) -> RequestResult<Bytes> {
         let xattr = self
-            .fetch_xattrs()
+            .client
+            .get_xattrs(self.inode)
             .await?
             .into_iter()
             .find(|xattr| xattr.0 == name);
@@ -106,20 +70,10 @@ impl<'a> Xattrs<'a> {
     }
 
     pub async fn list_names(&self, requester: RequestContext) -> RequestResult<Bytes> {
-        let xattrs = self.fetch_xattrs().await?;
+        let xattrs = self.client.get_xattrs(self.inode).await?;
         let is_administrator = xattrs.iter().any(|(name, _)| is_trusted(name))
             && requester.has_global_capability(CapabilitySet::SYS_ADMIN);
         Ok(join_xattr_names(&xattrs, is_administrator).into())
-    }
-
-    /// A deleted inode has only those that this mount has set since.
-    async fn fetch_xattrs(&self) -> Result<Vec<(Bytes, Bytes)>, Error> {
-        match self.client.get_xattrs(self.inode).await {
-            Err(Error::File(FileError::StaleInode)) if self.may_be_deleted => Ok((self.nodes)
-                .access_node(self.node_id, |node| node.local_xattrs.to_vec())
-                .unwrap_or_default()),
-            result => result,
-        }
     }
 }
 

@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: 'incomplete file published': 0, 'getcwd failed': \d+\}$
 """A stat during a directory's move, on the same mount, breaks getcwd and makes a later rename
 publish an empty file.
 """

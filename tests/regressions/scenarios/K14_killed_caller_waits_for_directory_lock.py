@@ -1,4 +1,4 @@
-# Expected: failure
+# Expected violation: ^the process still exists \d+ s after SIGKILL$
 """Several processes create entries in one directory when an outage begins. One call holds the
 kernel's lock of the directory. The processes that wait for it stay after SIGKILL.
 

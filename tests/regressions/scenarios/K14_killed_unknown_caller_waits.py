@@ -1,4 +1,4 @@
-# Expected: failure
+# Expected violation: ^the process still exists \d+ s after SIGKILL$
 """On a mount in its own pid namespace, a killed process stays until an outage ends."""
 
 import signal

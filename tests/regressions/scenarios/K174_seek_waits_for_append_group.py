@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: ^\d+ calls stalled$
 """Three callers outside the mount's pid namespace append records that end at a page boundary,
 through O_RDWR descriptors with O_APPEND added by `fcntl`. Beside another mount's appends, SEEK_END
 takes 3 s.

@@ -1,4 +1,4 @@
-# Expected: failure
+# Expected violation: ^listxattr returned trusted\.key$
 """Root without CAP_SYS_ADMIN lists `trusted.*` names, if it is outside the mount's pid namespace.
 
 With --control, the mount shares the caller's pid namespace.

@@ -1,4 +1,4 @@
-# Expected: failure
+# Expected violation: ^umount is still running after \d+ s$
 """`umount` of an idle mount in another pid namespace waits for an unreachable cluster.
 
 With --control, the mount is in the pid namespace of `umount`.

@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: ^\d+ calls of \('\w+', 'ESTALE'\)$
 """`stat` of a name that always exists fails with ESTALE, while its directory is moved between
 parents.
 

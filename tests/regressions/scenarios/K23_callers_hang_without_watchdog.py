@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: ^the callers still hang 20 s after the kill$
 """Callers end when a mount and its watchdog are killed together, as with their whole cgroup."""
 
 from functools import partial

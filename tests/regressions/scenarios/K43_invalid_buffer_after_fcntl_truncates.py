@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: ^the synced bytes are gone$
 """On a mount in its own pid namespace, fcntl adds O_DIRECT to an O_RDWR descriptor. Its first
 write has an invalid address, and truncates another mount's bytes.
 """

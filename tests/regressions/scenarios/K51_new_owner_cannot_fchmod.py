@@ -1,4 +1,4 @@
-# Expected: failure
+# Expected violation: ^the new owner's fchmod failed with EPERM$
 """After another mount's chown, the kernel refuses the new owner's fchmod without a request."""
 
 import os

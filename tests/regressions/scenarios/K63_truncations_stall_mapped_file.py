@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: ^a round took [\d.]+ s on a healthy cluster$
 """Calls on a mapped file stall for seconds while processes on two mounts store, lock and truncate.
 
 The control omits the truncations.

@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: races ended with \{\('ok', 'ok'\)\}$
 """A lazily unmounted mount in its own pid namespace and another one both rename a FIFO."""
 
 import os

@@ -1,4 +1,4 @@
-# Expected: failure
+# Expected violation: ^getcwd ends in 'old', expected 'new'$
 """After another mount moves the working directory, getcwd sends no request and has the old path."""
 
 import os

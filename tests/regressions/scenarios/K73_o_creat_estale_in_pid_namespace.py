@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: ^open\(O_CREAT\) returned \{('(ok|ESTALE)': \d+(, )?)+\}$
 """A mount in its own pid namespace cannot read a caller's supplementary groups. An O_CREAT that
 needs one, other than the directory's group, fails with ESTALE if it loses two races.
 """

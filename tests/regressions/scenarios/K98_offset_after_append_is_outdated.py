@@ -1,4 +1,4 @@
-# Expected: failure
+# Expected violation: ^the offset is 6, expected 11$
 """The offset after an append does not count another mount's earlier append."""
 
 import os

@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: ^the synced file holds b'', expected b'data'$
 """A write is lost if its mount dies after syncfs has succeeded. --control calls fsync."""
 
 import os

@@ -117,6 +117,8 @@ fn create_options(config: &NodeConfig) -> NodeOptions {
         )
     };
     let mut options = NodeOptions::new(identity, cluster.zone_size.0);
+    let destroyed_nodes = settings.destroyed_nodes.iter().flatten();
+    options.destroyed_addresses = destroyed_nodes.map(|node| node.0.clone()).collect();
     if let Some(listen) = &node.listen {
         options.listen_address = listen.0.clone();
     }

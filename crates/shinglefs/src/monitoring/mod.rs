@@ -2,12 +2,13 @@
 //!
 //! Invariants:
 //! - Every route is a GET that changes nothing. There is no authentication, so the server listens
-//!   on loopback by default and serves no file data, and no names but those of busy directories.
+//!   on loopback by default and serves no file data, and only names that every user may list.
 //! - The page is static. It inserts names as text nodes, and its policy forbids inline scripts.
 //! - Requests cost the map leader at most one status call per [`STATUS_LIFETIME`].
 
 mod connections;
 mod metrics;
+mod public_paths;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +57,7 @@ struct Server {
     node: Arc<Node>,
     connector: Connector,
     cached_status: Mutex<Option<(Instant, StatusResult)>>,
+    public_paths: Mutex<public_paths::PublicPaths>,
 }
 
 impl Server {
@@ -89,10 +91,13 @@ impl Server {
                 cluster.call_map_leader(&GetActivitySummary)
             )
         };
-        match timeout(CLUSTER_TIMEOUT, calls).await {
-            Ok(result) => Ok(result?),
-            Err(_) => Err(self.connector.diagnose_timeout(CLUSTER_TIMEOUT).await),
-        }
+        let Ok(result) = timeout(CLUSTER_TIMEOUT, calls).await else {
+            return Err(self.connector.diagnose_timeout(CLUSTER_TIMEOUT).await);
+        };
+        let ((status, mut activity), cluster) = (result?, self.wait_for_client().await?);
+        let mut paths = self.public_paths.lock().await;
+        paths.replace_paths(&cluster, &mut activity.bursts).await;
+        Ok((status, activity))
     }
 }
 
@@ -128,6 +133,7 @@ pub async fn serve_http(
         node,
         connector,
         cached_status: Mutex::default(),
+        public_paths: Mutex::default(),
     });
     let mut router = Router::new()
         .route("/status.json", get(serve_status))

@@ -11,7 +11,7 @@ pub mod inventory;
 pub mod metadata;
 pub mod mounts;
 mod node_record;
-mod paths;
+pub mod paths;
 pub mod quota;
 pub mod scrub;
 pub mod space;

@@ -19,7 +19,8 @@ def fetch_page(cluster, path):
 
 
 def list_directories(cluster):
-    return {burst["directory"] for burst in json.loads(fetch_page(cluster, "status.json"))["bursts"]}
+    bursts = json.loads(fetch_page(cluster, "status.json"))["bursts"]
+    return {burst["directory"] for burst in bursts}
 
 
 def check_cluster(cluster):

@@ -39,3 +39,7 @@ A new record on the metadata drives. If the map's leader restarts while most nod
 ## Tests
 
 The `K225` scenarios, of which `destroyed_nodes_resume_alone` is expected to fail, and `min_map_term_survives_reclamation_and_crashes`.
+
+## Settled
+
+The rules above were replaced by [one confirmation lease](../node-confirmation.md), which closes the open cases. All scenarios are strict.

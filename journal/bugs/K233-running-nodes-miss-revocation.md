@@ -31,3 +31,7 @@ If most nodes and the map's quorum are gone, the `metadata` commands need a rest
 ## Tests
 
 The `K233` scenarios, of which `paused_nodes_serve_other_requests` is expected to fail.
+
+## Settled
+
+The rules above were replaced by [one confirmation lease](../node-confirmation.md), which closes the open cases. All scenarios are strict.

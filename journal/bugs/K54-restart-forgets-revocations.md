@@ -33,3 +33,7 @@ A new log record, `RevokedSerials`. Without a map leader, the `metadata` command
 
 ## Tests
 `revoked_serials_survive_reclamation_and_crashes`; the regression scenario `K54`.
+
+## Settled
+
+The rules above were replaced by [one confirmation lease](../node-confirmation.md), which closes the open cases. All scenarios are strict.

@@ -8,6 +8,7 @@ use shinglefs_cluster::{BurstTable, ClusterClient};
 use shinglefs_protocol::activity::{
     MountActivity, MountIdentity, Operation, OperationTable, ReportActivity, WriteBurst,
 };
+use shinglefs_protocol::version::BinaryVersion;
 use shinglefs_protocol::{InodeId, Result};
 use shinglefs_segment::WaitLog;
 use tokio::time::{Instant, sleep};
@@ -115,6 +116,7 @@ impl ActivityRecorder {
         let report = ReportActivity {
             activity: MountActivity {
                 identity: identity.clone(),
+                binary: BinaryVersion::get_own(),
                 interval: interval.start_time.elapsed(),
                 operations: interval.operations,
                 pending_wait: self.waits.find_pending_wait(),

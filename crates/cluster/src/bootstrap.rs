@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{ClusterParameters, GetClusterStatus, Health};
+use shinglefs_protocol::version::{GetNodeVersion, VersionRange};
 use shinglefs_protocol::{
     Address, BLOCK_SIZE_BYTES, Error, GroupId, MAX_SHARD_COUNT, NodeId, Result,
 };
@@ -48,6 +49,7 @@ pub async fn create_cluster(
             )));
         }
     }
+    check_versions_are_equal(rpc, nodes).await?;
     let limits = inspections.iter().map(|node| node.max_replica_count);
     check_replica_limits(shard_count, &Vec::from_iter(limits))?;
     let has_map_log = inspections.iter().any(|inspection| inspection.has_map_log);
@@ -103,6 +105,21 @@ pub async fn create_cluster(
             reason: format!("the cluster is not ready after {CREATION_TIMEOUT:?}: {pending_step}"),
         })
     })
+}
+
+/// A new cluster activates the latest protocol version of its first map leader.
+async fn check_versions_are_equal(rpc: &RpcClient, nodes: &[(NodeId, Address)]) -> Result<()> {
+    let expected = VersionRange::get_supported();
+    let checks = nodes.iter().map(async |(node, address)| {
+        let version = rpc.call(address, &GetNodeVersion, CALL_TIMEOUT).await?;
+        match version.binary.protocols {
+            actual if actual.max == expected.max => Ok(()),
+            actual => Err(create_refusal(format!(
+                "{node} supports protocol version {actual}, and this process version {expected}; create a cluster with one release"
+            ))),
+        }
+    });
+    try_join_all(checks).await.map(drop)
 }
 
 /// Retries for `CALL_TIMEOUT`, because the node may be starting.

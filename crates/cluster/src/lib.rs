@@ -18,6 +18,7 @@ mod reachability;
 mod service;
 mod space;
 mod state;
+mod upgrade;
 mod writable_nodes;
 
 pub use bootstrap::create_cluster;
@@ -32,4 +33,5 @@ pub use racks::RackRule;
 pub use service::ClusterService;
 pub use space::SpaceTracker;
 pub use state::{decode_map_snapshot, encode_map_snapshot};
+pub use upgrade::fetch_node_versions;
 pub use writable_nodes::WritableNodes;

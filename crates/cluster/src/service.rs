@@ -260,6 +260,7 @@ impl ClusterService {
         self.add_route(router, |context, _: GetClusterStatus| {
             context.with_monitor(|monitor, now| monitor.get_status(now))
         });
+        crate::upgrade::register_routes(self.context.clone(), router);
         let context = self.context.clone();
         router.add(move |request: WatchCluster| context.clone().watch_cluster(request));
         let context = self.context.clone();

@@ -40,6 +40,8 @@ pub(crate) enum MapChange {
     SetCreationTime(Timestamp),
     /// Records the address of a node that is being removed.
     RetireAddress(Address),
+    /// Raises the active protocol version.
+    ActivateVersion(u16),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -99,6 +101,9 @@ impl MapState {
             MapChange::SetMinTerm(group, term) => _ = map.min_terms.insert(group, term),
             MapChange::RetireAddress(address) => {
                 Arc::make_mut(&mut self.retired_addresses).insert(address);
+            }
+            MapChange::ActivateVersion(version) => {
+                map.active_protocol_version = map.active_protocol_version.max(version);
             }
             MapChange::PlanShards(plans) => self.planned_shards = Arc::new(plans),
             MapChange::PublishShard(shard) => {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::ClusterMap;
 use crate::file::{Attributes, FileLock};
+use crate::version::BinaryVersion;
 use crate::{DriveId, InodeId, ShardId, define_queries, define_requests};
 
 /// The upper bounds of a latency histogram's buckets. One further bucket has none.
@@ -158,6 +159,7 @@ pub struct MountIdentity {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MountActivity {
     pub identity: MountIdentity,
+    pub binary: BinaryVersion,
     /// The time that `operations` covers.
     pub interval: Duration,
     pub operations: OperationTable,

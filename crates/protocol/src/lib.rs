@@ -21,6 +21,7 @@ mod request;
 pub mod segment;
 pub mod session;
 pub mod trash;
+pub mod version;
 pub mod worker;
 
 pub use error::{Error, FileError, Result};
@@ -29,8 +30,6 @@ pub use request::{Request, Role, TrafficClass};
 
 /// Version of every on-drive header and record.
 pub const FORMAT_VERSION: u16 = 1;
-/// Version of the RPC framing and messages.
-pub const PROTOCOL_VERSION: u16 = 9;
 
 /// Size of a block on a drive, trailer included.
 pub const BLOCK_SIZE_BYTES: usize = 4096;

@@ -29,13 +29,11 @@ use tokio::time::Instant;
 use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::frame::{
-    Batch, Frame, FrameKind, FrameReader, create_protocol_error, exchange_versions,
-};
+use crate::frame::{Batch, Frame, FrameKind, FrameReader, create_protocol_error};
 use crate::link::RateLimit;
 use crate::relay::{RelayTable, relay_call};
 use crate::saturation::{BusyServers, LinkDirection};
-use crate::{Connection, Network};
+use crate::{Connection, Network, VersionPolicy};
 
 /// Covers connecting, authentication and the version exchange.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -53,6 +51,7 @@ const MAX_BATCHING_DELAY: Duration = Duration::from_millis(10);
 #[derive(Clone)]
 pub struct RpcClient {
     network: Arc<dyn Network>,
+    version_policy: VersionPolicy,
     channels: Arc<Mutex<ChannelPool>>,
     busy_servers: Arc<BusyServers>,
     relays: Option<Arc<RelayTable>>,
@@ -64,8 +63,13 @@ type ChannelPool = FxHashMap<(Address, TrafficClass), Arc<Channel>>;
 
 impl RpcClient {
     pub fn new(network: Arc<dyn Network>) -> Self {
+        Self::with_version_policy(network, VersionPolicy::default())
+    }
+
+    pub fn with_version_policy(network: Arc<dyn Network>, version_policy: VersionPolicy) -> Self {
         Self {
             network,
+            version_policy,
             channels: Arc::default(),
             busy_servers: Arc::default(),
             relays: None,
@@ -95,6 +99,10 @@ impl RpcClient {
         self.precondition.as_ref().map_or(Ok(()), |check| check())
     }
 
+    pub fn version_policy(&self) -> &VersionPolicy {
+        &self.version_policy
+    }
+
     /// Returns a handle to the same pool whose calls survive a partial partition.
     /// `list_candidates` returns a few servers that may relay to its argument; see
     /// [`crate::Router::add_relay`].
@@ -119,7 +127,7 @@ impl RpcClient {
 
     /// Returns a client of the same network that shares no connection with this one.
     pub(crate) fn with_new_pool(&self) -> Self {
-        Self::new(self.network.clone())
+        Self::with_version_policy(self.network.clone(), self.version_policy.clone())
     }
 
     /// Lists the addresses whose calls have been relayed for at least `min_duration`.
@@ -208,6 +216,7 @@ impl RpcClient {
         }
         let calls = Arc::new(CallTable {
             busy_servers: self.busy_servers.clone(),
+            version_policy: self.version_policy.clone(),
             ..CallTable::default()
         });
         let connection = run_channel(self.network.clone(), address.clone(), calls.clone());
@@ -233,12 +242,17 @@ pub(crate) struct Channel {
 }
 
 impl Channel {
+    pub fn get_max_version(&self) -> u16 {
+        self.calls.version_policy.get_max_version()
+    }
+
     pub async fn exchange_frames(
         &self,
-        frame: Frame,
+        mut frame: Frame,
         is_point_read: bool,
         timeout: Duration,
     ) -> Reply {
+        frame.header.max_version = frame.header.max_version.min(self.get_max_version());
         let (_guard, mut receiver) = self.calls.start_call(frame, is_point_read)?;
         self.calls.send_loop.wake();
         let mut remaining = timeout;
@@ -265,6 +279,7 @@ struct CallTable {
     /// When payloads last kept the connection busy, in either direction.
     progress_time: Mutex<Option<Instant>>,
     busy_servers: Arc<BusyServers>,
+    version_policy: VersionPolicy,
 }
 
 #[derive(Default)]
@@ -469,9 +484,12 @@ async fn run_connection(
     address: &Address,
     calls: &CallTable,
 ) -> io::Result<Infallible> {
-    let connection = tokio::time::timeout(CONNECT_TIMEOUT, connect(network, address))
-        .await
-        .map_err(|_| io::Error::other(format!("no connection within {CONNECT_TIMEOUT:?}")))??;
+    let connection = tokio::time::timeout(
+        CONNECT_TIMEOUT,
+        connect(network, address, &calls.version_policy),
+    )
+    .await
+    .map_err(|_| io::Error::other(format!("no connection within {CONNECT_TIMEOUT:?}")))??;
     let link = connection.link.clone();
     connection
         .run(|reader, writer| {
@@ -483,7 +501,11 @@ async fn run_connection(
         .await
 }
 
-async fn connect(network: &dyn Network, address: &str) -> io::Result<Connection> {
+async fn connect(
+    network: &dyn Network,
+    address: &str,
+    policy: &VersionPolicy,
+) -> io::Result<Connection> {
     let mut connection = network.connect(address).await?;
     if connection.peer.role != Role::Node {
         return Err(io::Error::other(format!(
@@ -491,7 +513,7 @@ async fn connect(network: &dyn Network, address: &str) -> io::Result<Connection>
             connection.peer.role
         )));
     }
-    exchange_versions(&mut *connection.stream).await?;
+    policy.exchange_versions(&mut *connection.stream).await?;
     Ok(connection)
 }
 

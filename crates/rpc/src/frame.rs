@@ -1,8 +1,8 @@
 //! The wire format.
 //!
-//! Each end first sends `MAGIC` and its protocol version (u16). Frames follow, little-endian:
+//! Each end first sends its [versions](crate::versions). Frames follow, little-endian:
 //!
-//! `call_id u64 | method u16 | kind u16 | body_bytes u32 | payload_bytes u32 | body | payload`
+//! `call_id u64 | method u16 | kind u16 | max_version u16 | body_bytes u32 | payload_bytes u32 | body | payload`
 //!
 //! The body is MessagePack and the payload is opaque. Both lengths are checked before any
 //! allocation. This module neither copies nor zero-fills a payload.
@@ -12,10 +12,9 @@ use std::io::{self, IoSlice};
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use shinglefs_buffer::allocate_aligned;
-use shinglefs_protocol::{Error, PROTOCOL_VERSION, Result, codec};
+use shinglefs_protocol::{Error, Result, codec};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::Stream;
 use crate::link::RateLimit;
 use crate::read_buffer::BufferedStream;
 use crate::saturation::TransferMeter;
@@ -25,8 +24,7 @@ pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// Limit of the payload of a request or response.
 pub const MAX_PAYLOAD_BYTES: usize = 32 << 20;
 
-const MAGIC: [u8; 6] = *b"SHGRPC";
-const HEADER_BYTES: usize = 20;
+const HEADER_BYTES: usize = 22;
 /// Reads of at least this size bypass the buffer. It is the plaintext size of a TLS record.
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// A batch takes no further frame once it has this size.
@@ -49,6 +47,8 @@ pub(crate) struct Header {
     pub call_id: u64,
     pub method: u16,
     pub kind: FrameKind,
+    /// Of a request: the highest protocol version that its caller and any relay support.
+    pub max_version: u16,
     pub body_bytes: usize,
     pub payload_bytes: usize,
 }
@@ -58,6 +58,7 @@ impl Header {
         output.put_u64_le(self.call_id);
         output.put_u16_le(self.method);
         output.put_u16_le(self.kind as u16);
+        output.put_u16_le(self.max_version);
         output.put_u32_le(self.body_bytes as u32);
         output.put_u32_le(self.payload_bytes as u32);
     }
@@ -75,6 +76,7 @@ impl Header {
                 4 => FrameKind::Progress,
                 kind => return Err(create_protocol_error(format!("unknown frame kind {kind}"))),
             },
+            max_version: input.get_u16_le(),
             body_bytes: input.get_u32_le() as usize,
             payload_bytes: input.get_u32_le() as usize,
         };
@@ -139,6 +141,7 @@ impl Frame {
             call_id: 0,
             method,
             kind,
+            max_version: u16::MAX,
             body_bytes: prefix.len() - HEADER_BYTES,
             payload_bytes: payload.iter().map(Bytes::len).sum(),
         };
@@ -280,27 +283,5 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             record_read(&mut self.meter);
         }
         Ok(buffer.into_inner().into())
-    }
-}
-
-/// Sends this end's protocol version and checks the peer's.
-pub(crate) async fn exchange_versions(stream: &mut dyn Stream) -> io::Result<()> {
-    stream
-        .write_all(&[&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes()].concat())
-        .await?;
-    stream.flush().await?;
-    let mut magic = [0; MAGIC.len()];
-    stream.read_exact(&mut magic).await?;
-    if magic != MAGIC {
-        return Err(create_protocol_error(format!(
-            "the peer is not a shinglefs process: magic is {magic:02x?}, expected {MAGIC:02x?}"
-        )));
-    }
-    match stream.read_u16_le().await? {
-        PROTOCOL_VERSION => Ok(()),
-        version => Err(create_protocol_error(format!(
-            "the peer uses protocol version {version}, but this process uses version \
-             {PROTOCOL_VERSION}; upgrade the older one"
-        ))),
     }
 }

@@ -18,6 +18,7 @@ mod router;
 mod saturation;
 mod server;
 mod tls;
+mod versions;
 
 pub use client::RpcClient;
 pub use credentials::{Authority, CertificateInfo, Credentials, CredentialsError};
@@ -29,3 +30,4 @@ pub use router::{Handle, HandleWithPayload, Router};
 pub use saturation::LinkDirection;
 pub use server::RpcServer;
 pub use tls::{Encryption, TlsNetwork};
+pub use versions::VersionPolicy;

@@ -54,6 +54,8 @@ struct RelayCall {
     traffic_class: TrafficClass,
     body: Bytes,
     timeout: Duration,
+    /// The caller's highest protocol version, which `target` checks.
+    max_version: u16,
 }
 
 /// Each role has its own method, so that the server checks the caller's role as for any request.
@@ -225,6 +227,7 @@ pub(crate) async fn relay_call<R: Request>(
         traffic_class: R::TRAFFIC_CLASS,
         body: codec::encode(request).into(),
         timeout,
+        max_version: channel.get_max_version(),
     };
     let method = match R::ROLE {
         Role::Client => ClientRelayRequest::METHOD,
@@ -274,7 +277,9 @@ impl Router {
                 }),
             };
             async move {
-                let frame = Frame::from_encoded_request(call.method, &call.body, vec![payload])?;
+                let mut frame =
+                    Frame::from_encoded_request(call.method, &call.body, vec![payload])?;
+                frame.header.max_version = call.max_version;
                 let (body, payload) = channel?.exchange_frames(frame, false, call.timeout).await?;
                 Ok((body, vec![payload]))
             }

@@ -7,6 +7,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use shinglefs_protocol::{Error, Request, Result, Role, TrafficClass, codec};
 
+use crate::VersionPolicy;
 use crate::frame::{Frame, FrameKind};
 
 type Handler = dyn Fn(&[u8], Bytes) -> Result<BoxFuture<'static, Result<Frame>>> + Send + Sync;
@@ -27,11 +28,17 @@ pub(crate) struct Route {
 #[derive(Default)]
 pub struct Router {
     pub(crate) routes: BTreeMap<u16, Route>,
+    pub(crate) version_policy: VersionPolicy,
 }
 
 impl Router {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Makes the server refuse the callers that lack the active version of `policy`.
+    pub fn set_version_policy(&mut self, policy: VersionPolicy) {
+        self.version_policy = policy;
     }
 
     /// Registers the handler of `R`. Panics if `R::METHOD` already has one.

@@ -21,10 +21,9 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::{ConnectionBudgets, Reservation, ServerBudgets};
-use crate::frame::{
-    Batch, Frame, FrameKind, FrameReader, Header, create_protocol_error, exchange_versions,
-};
+use crate::frame::{Batch, Frame, FrameKind, FrameReader, Header, create_protocol_error};
 use crate::link::RateLimit;
+use crate::versions::VersionOffer;
 use crate::{Handshake, Listener, Router};
 
 /// Two for each of as many mounts as a shard has sessions.
@@ -110,15 +109,16 @@ async fn run_connection(
 ) -> io::Result<Infallible> {
     let establish = async {
         let mut connection = handshake.await?;
-        exchange_versions(&mut *connection.stream)
-            .await
-            .map(|()| connection)
+        let policy = &service.router.version_policy;
+        let offer = policy.exchange_versions(&mut *connection.stream).await;
+        offer.map(|offer| (connection, offer))
     };
-    let connection = timeout(HANDSHAKE_TIMEOUT, establish).await??;
+    let (connection, peer_versions) = timeout(HANDSHAKE_TIMEOUT, establish).await??;
     let (sender, receiver) = mpsc::channel(RESPONSE_QUEUE_LENGTH);
     let dispatcher = Dispatcher {
         router: &service.router,
         role: connection.peer.role,
+        peer_versions,
         budgets: ConnectionBudgets::new(&service.budgets),
         responses: sender,
         handlers,
@@ -138,6 +138,7 @@ async fn run_connection(
 struct Dispatcher<'a> {
     router: &'a Router,
     role: Role,
+    peer_versions: VersionOffer,
     budgets: ConnectionBudgets<'a>,
     responses: mpsc::Sender<QueuedResponse>,
     handlers: &'a mut JoinSet<()>,
@@ -155,6 +156,7 @@ impl Dispatcher<'_> {
                     "expected a request, got {header:?}"
                 )));
             }
+            self.router.version_policy.check_peer(self.peer_versions)?;
             while self.handlers.try_join_next().is_some() {}
             let dispatch = self.dispatch_request(&mut reader, header);
             if let Err(refusal) = timeout(FRAME_TIMEOUT, dispatch).await?? {
@@ -170,6 +172,9 @@ impl Dispatcher<'_> {
         header: Header,
     ) -> io::Result<Result<()>> {
         let admit = async {
+            self.router
+                .version_policy
+                .admit_request(header.max_version)?;
             let route = self.router.authorize_call(header.method, self.role)?;
             Ok::<_, Error>((route, self.budgets.admit_request(&header).await?))
         };

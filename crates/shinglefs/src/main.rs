@@ -24,8 +24,8 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use operations::{
-    credentials, drives, file_info, fsck, inventory, metadata, mounts, quota, scrub, space, top,
-    topology, trash,
+    credentials, drives, file_info, fsck, inventory, maintenance, metadata, mounts, quota, scrub,
+    space, top, topology, trash, upgrade,
 };
 use process::{LogFormat, run_async};
 
@@ -92,7 +92,10 @@ enum Command {
     #[command(subcommand)]
     Trash(trash::TrashCommand),
     /// Prepare a node for a restart, or return it to service
-    Maintenance(topology::MaintenanceArguments),
+    Maintenance(maintenance::MaintenanceArguments),
+    /// Show the versions of all processes, or complete an upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// Move all data off a node or a drive
     Drain(topology::DrainArguments),
     /// Forget a stopped node or an absent drive that holds no data
@@ -150,7 +153,8 @@ fn run_command(command: Command) -> Result<()> {
         Command::FileInfo(arguments) => run_async(file_info::run_file_info(arguments)),
         Command::Quota(command) => run_async(quota::run_quota(command)),
         Command::Trash(command) => run_async(trash::run_trash(command)),
-        Command::Maintenance(arguments) => run_async(topology::run_maintenance(arguments)),
+        Command::Maintenance(arguments) => run_async(maintenance::run_maintenance(arguments)),
+        Command::Upgrade(command) => run_async(upgrade::run_upgrade(command)),
         Command::Drain(arguments) => run_async(topology::run_drain(arguments)),
         Command::Remove(arguments) => run_async(topology::run_remove(arguments)),
         Command::SetShards(arguments) => run_async(topology::run_set_shards(arguments)),

@@ -45,7 +45,7 @@ struct Shared {
 impl ClusterClient {
     /// Waits, without a timeout, until one of `seeds` returns a cluster map that has shards.
     pub async fn connect(rpc: RpcClient, seeds: Vec<Address>, environment: Environment) -> Self {
-        let view = Arc::new(View::default());
+        let view = Arc::new(View::new(&rpc));
         let poll_task = AbortOnDropHandle::new(tokio::spawn(view::poll_updates(
             view.clone(),
             rpc.clone(),
@@ -63,7 +63,8 @@ impl ClusterClient {
         seeds: Vec<Address>,
         environment: Environment,
     ) -> Self {
-        Self::new(rpc, own_address, seeds, environment, Arc::default(), None)
+        let view = Arc::new(View::new(&rpc));
+        Self::new(rpc, own_address, seeds, environment, view, None)
     }
 
     /// Returns a client with its own connections and routes, which shares this one's map and summary

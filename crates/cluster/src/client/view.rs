@@ -14,7 +14,7 @@ use shinglefs_protocol::cluster_update::{
     ClusterUpdate, MapUpdate, TableVersion, UsageUpdate, WatchCluster,
 };
 use shinglefs_protocol::{Address, Error};
-use shinglefs_rpc::RpcClient;
+use shinglefs_rpc::{RpcClient, VersionPolicy};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -36,9 +36,18 @@ pub(crate) struct View {
     /// Of `usage`, and locked while that is replaced.
     table_version: Mutex<TableVersion>,
     map_history: Mutex<MapHistory>,
+    /// Gets the active version of each map.
+    version_policy: VersionPolicy,
 }
 
 impl View {
+    pub fn new(rpc: &RpcClient) -> Self {
+        Self {
+            version_policy: rpc.version_policy().clone(),
+            ..Self::default()
+        }
+    }
+
     pub fn get_map(&self) -> Arc<ClusterMap> {
         self.map.borrow().clone()
     }
@@ -96,6 +105,7 @@ impl View {
                 }
             }
         }
+        (self.version_policy).raise_active_version(new_map.active_protocol_version);
         self.map.send_if_modified(|map| {
             let is_newer = new_map.version > map.version;
             if is_newer {

@@ -17,10 +17,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::balance::is_active;
 use super::{Monitor, commit_changes, create_refusal};
-use crate::ClusterClient;
 use crate::bootstrap::check_replica_limits;
 use crate::service::Context;
 use crate::state::{MapChange, MapState};
+use crate::{ClusterClient, RackRule};
 
 const SHARD_QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 /// A change is refused if the reports that its checks need take longer.
@@ -259,6 +259,21 @@ fn is_stoppable(info: &NodeInfo) -> bool {
     info.liveness == NodeLiveness::Up && info.mode == NodeMode::Maintenance
 }
 
+/// Returns the most columns of one segment that the nodes in maintenance other than `node` can have,
+/// if `node` has one too.
+fn count_stoppable_columns(status: &ClusterStatus, node: NodeId) -> usize {
+    let (map, usage) = (&status.map, &status.usage);
+    let others = (map.nodes.iter()).filter(|(other, info)| **other != node && is_stoppable(info));
+    let rack = &map.nodes[&node].rack;
+    let is_one_rack = rack.is_some() && others.clone().all(|(_, info)| info.rack == *rack);
+    let is_rack_limit_kept =
+        usage.sum_shards(|shard| shard.maintenance.rack_violation_segment_count) == 0;
+    match RackRule::new(map).get_limit() {
+        Some(limit) if is_one_rack && is_rack_limit_kept => others.count().min(limit - 1),
+        _ => others.count(),
+    }
+}
+
 /// Checks that every stripe stays readable if `node` and all nodes in maintenance stop.
 fn check_stripe_tolerance(status: &ClusterStatus, node: NodeId) -> Result<()> {
     let usage = &status.usage;
@@ -279,9 +294,7 @@ fn check_stripe_tolerance(status: &ClusterStatus, node: NodeId) -> Result<()> {
     let is_uncounted = |other: &NodeId| *other != node && !is_stoppable(&status.map.nodes[other]);
     faulty_nodes.retain(is_uncounted);
     let missing_count = reported_count.max(down_count) + faulty_nodes.len();
-    let stoppable_count = (status.map.nodes.iter())
-        .filter(|(other, info)| **other != node && is_stoppable(info))
-        .count();
+    let stoppable_count = count_stoppable_columns(status, node);
     let mut unverified_nodes = status.list_unverified_nodes();
     unverified_nodes.retain(|other| is_uncounted(other) && !faulty_nodes.contains(other));
     let unverified_count = unverified_nodes.len();

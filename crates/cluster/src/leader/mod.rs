@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::{AdminAction, LeaderHint};
+use shinglefs_protocol::version::VersionRange;
 use shinglefs_protocol::{Address, Error, GroupId, Result};
 use shinglefs_replication::Group;
 use tokio::task::JoinSet;
@@ -30,6 +31,7 @@ pub(crate) use monitor::Monitor;
 use crate::messages::{AnnounceLeader, InitializeMap};
 use crate::service::Context;
 use crate::state::{MapChange, MapState};
+use crate::upgrade::find_required_activation;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -98,17 +100,18 @@ async fn lead_map(context: &Arc<Context>, group: &Group<MapState>, term: u64) {
 async fn run_tick(context: &Context, group: &Group<MapState>) -> Result<()> {
     // A leader that is cut off from its quorum must not count the nodes' silence.
     group.confirm_leadership().await?;
-    let changes = context.with_monitor(|monitor, now| {
+    let mut changes = context.with_monitor(|monitor, now| {
         let tick = TICK_INTERVAL * u32::from(monitor.has_recent_heartbeat(now));
         Ok(monitor.advance_time(tick, now))
     })?;
+    changes.extend(group.read(|state| find_required_activation(&state.map)));
     if changes.is_empty() {
         return Ok(());
     }
     commit_changes(context, group, changes).await
 }
 
-async fn commit_changes(
+pub(crate) async fn commit_changes(
     context: &Context,
     group: &Group<MapState>,
     changes: Vec<MapChange>,
@@ -163,6 +166,7 @@ pub(crate) async fn initialize_map(context: Arc<Context>, request: InitializeMap
         let mut changes = vec![
             MapChange::Initialize(request),
             MapChange::SetCreationTime(time),
+            MapChange::ActivateVersion(VersionRange::get_supported().max),
         ];
         // Those of an earlier filesystem with the same authority.
         let serials = context

@@ -27,6 +27,7 @@ pub(crate) struct MountTable {
     mounts: BTreeMap<u64, (MountActivity, Instant)>,
     operations: OperationTable,
     bursts: BurstTable,
+    start_time: Instant,
     next_expiry_time: Instant,
 }
 
@@ -41,6 +42,7 @@ impl MountTable {
             mounts: BTreeMap::new(),
             operations: OperationTable::default(),
             bursts: BurstTable::new(parameters.max_stripe_payload_bytes() as u64),
+            start_time: now,
             next_expiry_time: now,
         }
     }
@@ -56,6 +58,7 @@ impl MountTable {
         let operations = std::mem::take(&mut activity.operations);
         self.operations.add_table(&operations);
         activity.operations.add_table(&operations);
+        truncate_text(&mut activity.binary.release);
         truncate_text(&mut activity.identity.host);
         truncate_text(&mut activity.identity.mount_point);
         self.mounts.remove(&activity.identity.mount_id);
@@ -81,6 +84,16 @@ impl MountTable {
         }))
     }
 
+    pub fn list_activities(&mut self, now: Instant) -> impl Iterator<Item = &MountActivity> {
+        self.remove_silent_mounts(now);
+        self.mounts.values().map(|(activity, _)| activity)
+    }
+
+    /// Whether the table has every mount that an earlier leader would still list.
+    pub fn is_complete(&self, now: Instant) -> bool {
+        now >= self.start_time + self.get_silence_timeout()
+    }
+
     pub fn get_summary(&mut self, now: Instant) -> ActivitySummary {
         self.remove_silent_mounts(now);
         let waits = self
@@ -100,9 +113,13 @@ impl MountTable {
     }
 
     /// A silent mount stays listed for as long as it can hold a lock.
+    fn get_silence_timeout(&self) -> Duration {
+        SESSION_TIMEOUT + 2 * self.get_report_interval()
+    }
+
     fn remove_silent_mounts(&mut self, now: Instant) {
         if now >= self.next_expiry_time {
-            let timeout = SESSION_TIMEOUT + 2 * self.get_report_interval();
+            let timeout = self.get_silence_timeout();
             self.mounts.retain(|_, (_, time)| now < *time + timeout);
             self.next_expiry_time = now + MIN_REPORT_INTERVAL;
         }

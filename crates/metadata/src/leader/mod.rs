@@ -389,7 +389,9 @@ impl ShardLeader {
             memory_cap_bytes: self.get_action_cap_bytes(&action),
             action,
             max_removed_extent_count: Some(MAX_REMOVED_EXTENT_COUNT),
-            rules_version: Some(RulesVersion::default()),
+            rules_version: Some(RulesVersion::from_protocol_version(
+                self.cluster.get_map().active_protocol_version,
+            )),
             is_usage_unconfirmed,
             term_time: None,
         };

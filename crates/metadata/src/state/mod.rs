@@ -179,6 +179,8 @@ pub struct ShardState {
     trash: TrashTables,
     /// The highest memory estimate before a command of [`RulesVersion::V6`] or later. It limits the trash.
     peak_memory_bytes: Option<u64>,
+    /// The latest rules of any command, from [`RulesVersion::V7`] on.
+    active_rules: Option<RulesVersion>,
     provisional_log: Option<ProvisionalLog>,
 
     /// Derived: the keys of `extents` by segment.
@@ -208,7 +210,7 @@ pub struct ShardState {
     emptied_segments: Vec<SegmentId>,
     /// What remains of the current command's `max_removed_extent_count`.
     removal_budget: usize,
-    /// That of the current command. Between commands it is the current version.
+    /// That of the current command. Between commands it is that of `active_rules`.
     rules_version: RulesVersion,
 }
 
@@ -249,6 +251,7 @@ impl ShardState {
         rules_version: RulesVersion,
         command: Command,
     ) -> Result<Applied, Refusal> {
+        let rules_version = self.activate_rules(rules_version);
         self.rules_version = rules_version;
         self.prepare_legacy_history(command.term_time);
         let memory_bytes = self.estimate_memory_bytes();
@@ -269,7 +272,7 @@ impl ShardState {
             .map_or(usize::MAX, |count| count as usize);
         let response = self.apply_action(context, command.action);
         self.free_emptied_segments();
-        self.rules_version = RulesVersion::default();
+        self.rules_version = self.active_rules.unwrap_or_default();
         response
     }
 

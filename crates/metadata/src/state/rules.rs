@@ -5,33 +5,93 @@
 //! rules, and its commands refer to the resulting inode ids. So the effect of the commands of
 //! [`RulesVersion::V1`] is provisional until the first command of another version follows them.
 
+use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::Vector;
-use serde::{Deserialize, Serialize};
+use serde::de::{self, EnumAccess, VariantAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use shinglefs_protocol::codec;
+use shinglefs_protocol::version::VersionRange;
 
 use super::{Command, ShardState};
 
+/// Each protocol version has the rules with a number that is this much lower.
+const PROTOCOL_VERSION_OFFSET: u16 = 2;
+
 /// A change to the effect of an existing command needs a version that no release has logged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum RulesVersion {
+///
+/// It is encoded like the variant of an enum. A binary cannot decode the rules of a later release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RulesVersion(u16);
+
+impl RulesVersion {
     /// Release 8881a29.
-    V1,
+    pub const V1: Self = Self(1);
     /// Release 2004859.
-    V2,
+    pub const V2: Self = Self(2);
     /// Release 15e23cc.
-    V3,
+    pub const V3: Self = Self(3);
     /// Release 5349e9c.
-    V4,
+    pub const V4: Self = Self(4);
     /// Release c6e99a02.
-    V5,
+    pub const V5: Self = Self(5);
     /// Release a4452cf6.
-    V6,
-    /// The current version.
-    #[default]
-    V7,
+    pub const V6: Self = Self(6);
+    /// Protocol version 9.
+    pub const V7: Self = Self(7);
+
+    /// For the schema in `docs/format`.
+    const NAMES: &[&str] = &["V1", "V2", "V3", "V4", "V5", "V6", "V7"];
+
+    /// Returns the rules of the supported protocol version that is closest to `version`.
+    pub fn from_protocol_version(version: u16) -> Self {
+        let supported = VersionRange::get_supported();
+        Self(version.clamp(supported.min, supported.max) - PROTOCOL_VERSION_OFFSET)
+    }
+}
+
+/// The oldest rules that this binary logs.
+impl Default for RulesVersion {
+    fn default() -> Self {
+        Self::from_protocol_version(0)
+    }
+}
+
+impl Serialize for RulesVersion {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&format_args!("V{}", self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for RulesVersion {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_enum("RulesVersion", Self::NAMES, RulesVersionVisitor)
+    }
+}
+
+struct RulesVersionVisitor;
+
+impl<'de> Visitor<'de> for RulesVersionVisitor {
+    type Value = RulesVersion;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a rules version")
+    }
+
+    fn visit_enum<A: EnumAccess<'de>>(self, access: A) -> Result<RulesVersion, A::Error> {
+        let (name, variant): (String, _) = access.variant()?;
+        variant.unit_variant()?;
+        let RulesVersion(latest) = RulesVersion::from_protocol_version(u16::MAX);
+        let number = name.strip_prefix('V').and_then(|text| text.parse().ok());
+        let number = number.filter(|number| (1..=latest).contains(number));
+        number.map(RulesVersion).ok_or_else(|| {
+            de::Error::custom(format!(
+                "the rules version is {name}, but this binary supports V1 to V{latest}"
+            ))
+        })
+    }
 }
 
 impl Command {
@@ -52,6 +112,17 @@ pub struct ProvisionalLog {
 }
 
 impl ShardState {
+    /// Returns the rules by which a command of `version` is applied. From [`RulesVersion::V7`] on they
+    /// never decrease, although a new leader may not know of the last activation yet.
+    pub(super) fn activate_rules(&mut self, version: RulesVersion) -> RulesVersion {
+        if version < RulesVersion::V7 {
+            return version;
+        }
+        let version = version.max(self.active_rules.unwrap_or(version));
+        self.active_rules = Some(version);
+        version
+    }
+
     /// Call it before `command` is applied.
     pub(super) fn update_provisional_log(&mut self, command: &Command) {
         match (command.get_rules_version(), self.provisional_log.take()) {
@@ -73,5 +144,32 @@ impl ShardState {
             }
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::{GroupId, ShardId};
+    use shinglefs_replication::StateMachine;
+
+    use super::*;
+
+    #[test]
+    fn rules_of_a_later_release_are_refused_with_both_versions() {
+        let RulesVersion(latest) = RulesVersion::from_protocol_version(u16::MAX);
+        assert_eq!(codec::encode(&RulesVersion::V7), codec::encode("V7"));
+        let result = codec::decode::<RulesVersion>(&codec::encode(&RulesVersion(latest + 1)));
+        let expected = format!(
+            "is V{}, but this binary supports V1 to V{latest}",
+            latest + 1
+        );
+        assert!(result.unwrap_err().to_string().ends_with(&expected));
+    }
+
+    #[test]
+    fn command_of_a_leader_with_an_old_map_does_not_lower_the_rules() {
+        let mut state = ShardState::new(GroupId::Shard(ShardId::ROOT));
+        let versions = [6, 7, 8, 7].map(|number| state.activate_rules(RulesVersion(number)).0);
+        assert_eq!(versions, [6, 7, 8, 8]);
     }
 }

@@ -33,7 +33,7 @@ use super::recent_changes::{ChangeKey, RecentChange};
 use super::removed_ranges::{RemovalKey, RemovedRange};
 use super::sessions::Session;
 use super::trash_tables::TrashRecord;
-use super::{Command, Counters, RequestResult, ShardState, ZoneTask};
+use super::{Command, Counters, RequestResult, RulesVersion, ShardState, ZoneTask};
 use crate::transaction::TransactionId;
 
 /// A chunk ends with the first record that takes it above this size.
@@ -76,6 +76,8 @@ enum Record {
     ExplicitTime((InodeId, TermTime)),
     RecentChange((ChangeKey, Arc<RecentChange>)),
     PeakMemory(u64),
+    /// Follows `Counters`, so that a binary that lacks these rules reads no further record.
+    ActiveRules(RulesVersion),
     Reservation((InodeId, Range<u64>)),
     Allotment((QuotaKey, Amount)),
     OtherTrees((InodeId, Vec<TreeId>)),
@@ -119,6 +121,7 @@ impl ShardState {
         let allotments = self.quota_table.allotments.into_iter();
         let scans = self.tree_scans.into_iter();
         std::iter::once(Record::Counters(self.counters))
+            .chain(self.active_rules.map(Record::ActiveRules))
             .chain(self.extents.into_pages().map(Record::Extents))
             .chain(self.segment_index.into_pages().map(Record::SegmentIndex))
             // The usage is derived from the inodes, by these three tables.
@@ -284,6 +287,7 @@ impl ShardState {
             Record::OtherTrees((id, trees)) => _ = self.other_trees.insert(id, trees),
             Record::LeaseHolder(key) => _ = self.lease_holders.live.insert(key),
             Record::ExpiredHolder((key, row)) => _ = self.lease_holders.expired.insert(key, row),
+            Record::ActiveRules(version) => self.rules_version = self.activate_rules(version),
             Record::PeakMemory(bytes) => self.peak_memory_bytes = Some(bytes),
             Record::LossTime(time_ns) => _ = self.loss_time_ns.get_or_insert(time_ns),
             Record::Trash(record) => return self.trash.restore_record(record),

@@ -9,3 +9,4 @@ mod malformed_input;
 mod overload;
 mod relay;
 mod tls;
+mod versions;

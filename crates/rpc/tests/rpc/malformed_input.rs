@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::BufMut;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shinglefs_protocol::{Error, PROTOCOL_VERSION, Role, codec};
+use shinglefs_protocol::version::VersionRange;
+use shinglefs_protocol::{Error, Role, codec};
 use shinglefs_rpc::{MAX_BODY_BYTES, MAX_PAYLOAD_BYTES, Network};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::Instant;
@@ -15,16 +16,24 @@ use crate::fixture::*;
 const REQUEST_KIND: u16 = 1;
 const RESPONSE_KIND: u16 = 2;
 
-fn encode_preamble(version: u16) -> Vec<u8> {
-    [b"SHGRPC".as_slice(), &version.to_le_bytes()].concat()
+/// Returns the preamble of a process that knows no active version.
+fn encode_preamble(min_version: u16, max_version: u16) -> Vec<u8> {
+    let versions = [max_version, min_version, 0].map(u16::to_le_bytes);
+    [b"SHGRPC", versions.as_flattened()].concat()
+}
+
+fn encode_own_preamble() -> Vec<u8> {
+    let supported = VersionRange::get_supported();
+    encode_preamble(supported.min, supported.max)
 }
 
 /// Returns a preamble and a header with call id 0 and method 1.
 fn encode_header(kind: u16, body_bytes: usize, payload_bytes: usize) -> Vec<u8> {
-    let mut bytes = encode_preamble(PROTOCOL_VERSION);
+    let mut bytes = encode_own_preamble();
     bytes.put_u64_le(0);
     bytes.put_u16_le(1);
     bytes.put_u16_le(kind);
+    bytes.put_u16_le(u16::MAX);
     bytes.put_u32_le(body_bytes as u32);
     bytes.put_u32_le(payload_bytes as u32);
     bytes
@@ -94,7 +103,7 @@ async fn server_disconnects_invalid_or_stalled_peer() {
     let fixture = Fixture::start(1).await;
     for (input, expected_seconds) in [
         (b"GET / HTTP/1.1\r\n".to_vec(), 0),
-        (encode_preamble(PROTOCOL_VERSION + 1), 0),
+        (encode_preamble(999, 999), 0),
         (encode_header(REQUEST_KIND, MAX_BODY_BYTES + 1, 0), 0),
         (encode_header(REQUEST_KIND, 0, MAX_PAYLOAD_BYTES + 1), 0),
         (
@@ -108,7 +117,7 @@ async fn server_disconnects_invalid_or_stalled_peer() {
     ] {
         let start_time = Instant::now();
         let output = send_to_server(&fixture, &input, 10 * TIMEOUT).await;
-        assert_eq!(output, encode_preamble(PROTOCOL_VERSION));
+        assert_eq!(output, encode_own_preamble());
         assert_eq!(
             start_time.elapsed().as_secs(),
             expected_seconds,
@@ -128,8 +137,13 @@ async fn client_reports_why_it_refuses_server() {
         ),
         (
             Role::Node,
-            encode_preamble(999),
-            "the peer uses protocol version 999, but this",
+            encode_preamble(998, 999),
+            "the peer supports protocol version 998 to 999, and this",
+        ),
+        (
+            Role::Node,
+            b"SHGRPC\x08\x00".to_vec(),
+            "the peer supports protocol version 8, and this",
         ),
         (
             Role::Node,
@@ -154,10 +168,7 @@ async fn server_answers_valid_calls_after_mutated_requests() {
     for seed in 0..3000 {
         let input = mutate_bytes(encode_echo(REQUEST_KIND), seed);
         let output = send_to_server(&fixture, &input, Duration::from_millis(5)).await;
-        assert!(
-            output.starts_with(&encode_preamble(PROTOCOL_VERSION)),
-            "seed={seed}"
-        );
+        assert!(output.starts_with(&encode_own_preamble()), "seed={seed}");
         let result = fixture
             .client
             .call(&fixture.address, &Echo(seed), TIMEOUT)

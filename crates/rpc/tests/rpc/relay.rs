@@ -14,9 +14,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
 
-/// The wire format of a relayed call: target, method, traffic class, body and timeout.
+/// The wire format of a relayed call: target, method, traffic class, body, timeout and version.
 #[derive(Serialize, Deserialize)]
-struct RelayCall(Address, u16, TrafficClass, Bytes, Duration);
+struct RelayCall(Address, u16, TrafficClass, Bytes, Duration, u16);
 
 #[derive(Serialize, Deserialize)]
 struct NodeRelayCall(RelayCall);
@@ -94,7 +94,14 @@ async fn relay_refuses_higher_roles_further_relays_and_unknown_targets() {
     let (_network, client, _servers) = start_servers().await;
     let relay = async |target: &str, method| {
         let body = codec::encode(&Release).into();
-        let call = RelayCall(target.into(), method, TrafficClass::Control, body, TIMEOUT);
+        let call = RelayCall(
+            target.into(),
+            method,
+            TrafficClass::Control,
+            body,
+            TIMEOUT,
+            u16::MAX,
+        );
         client.call(&"relay-0".into(), &call, TIMEOUT).await
     };
     assert!(relay("server", Release::METHOD).await.is_ok());
@@ -115,7 +122,14 @@ async fn only_a_node_has_the_methods_of_nodes_relayed() {
     for role in [Role::Client, Role::Admin, Role::Node] {
         let client = RpcClient::new(network.create_host("caller", role));
         let (target, body) = ("server".into(), codec::encode(&Vote).into());
-        let call = RelayCall(target, Vote::METHOD, TrafficClass::Control, body, TIMEOUT);
+        let call = RelayCall(
+            target,
+            Vote::METHOD,
+            TrafficClass::Control,
+            body,
+            TIMEOUT,
+            u16::MAX,
+        );
         match (
             role,
             (client.call(&"relay-0".into(), &NodeRelayCall(call), TIMEOUT)).await,

@@ -118,6 +118,16 @@ impl LocalProcesses {
         Ok(started_nodes)
     }
 
+    pub async fn is_node_running(&self, node: NodeId) -> bool {
+        self.nodes[node.0 as usize].is_running().await
+    }
+
+    /// Stops `nodes`, and starts them with this binary.
+    pub async fn restart_nodes(&mut self, nodes: &[NodeId]) -> Result<()> {
+        try_join_all(nodes.iter().map(|node| self.nodes[node.0 as usize].stop())).await?;
+        (nodes.iter()).try_for_each(|node| self.nodes[node.0 as usize].start(self.uses_huge_pages))
+    }
+
     /// Starts the mounts that are dead or were unmounted, and waits until they answer.
     pub async fn start_mounts(&mut self) -> Result<()> {
         let mut mount_points = Vec::new();

@@ -1,4 +1,4 @@
-//! `local up` and `local down`: a cluster of background processes in one directory.
+//! `local up`, `local upgrade` and `local down`: a cluster of background processes in one directory.
 //!
 //! Invariants:
 //! - One command at a time works on a directory, under a lock on it.
@@ -11,6 +11,7 @@ mod cluster;
 mod daemon;
 mod memory;
 mod settings;
+mod upgrade;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -18,7 +19,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 
 use crate::admin::load_admin_config;
-use crate::config::{ClusterDefinition, ConfigFile, NodeConfig, create_directory, save_config};
+use crate::config::{
+    ClusterDefinition, ConfigFile, NodeConfig, Period, create_directory, save_config,
+};
 use crate::create::create_cluster;
 use crate::init::{ADMIN_CONFIG_NAME, OUTPUT_NAMES, get_node_config_path, write_cluster_files};
 use crate::mount_point::check_fuse_device;
@@ -40,6 +43,15 @@ pub enum LocalCommand {
         #[command(flatten)]
         flags: LocalFlags,
     },
+    /// Restart the nodes in turn with this binary, while the mounts keep running
+    Upgrade {
+        /// Directory of the cluster
+        #[arg(long = "dir", value_name = "DIR")]
+        directory: PathBuf,
+        /// How long to wait for each step
+        #[arg(long, value_name = "DURATION", default_value = "10m")]
+        timeout: Period,
+    },
     /// Unmount and stop everything, and keep the data
     Down {
         /// Directory of the cluster
@@ -51,16 +63,25 @@ pub enum LocalCommand {
 pub async fn run_local(command: LocalCommand) -> Result<()> {
     match command {
         LocalCommand::Up { directory, flags } => run_up(&directory, flags).await,
+        LocalCommand::Upgrade { directory, timeout } => {
+            let (directory, _lock) = lock_existing_cluster(&directory)?;
+            let flags = LocalFlags::load(&directory.join(FLAGS_NAME))?;
+            upgrade::upgrade_cluster(&directory, &flags, timeout).await
+        }
         LocalCommand::Down { directory } => {
-            ensure!(
-                directory.join(FLAGS_NAME).exists(),
-                "{} contains no local cluster",
-                directory.display()
-            );
-            let (directory, _lock) = lock_directory(&directory)?;
+            let (directory, _lock) = lock_existing_cluster(&directory)?;
             stop_all_processes(&directory).await
         }
     }
+}
+
+fn lock_existing_cluster(directory: &Path) -> Result<(PathBuf, File)> {
+    ensure!(
+        directory.join(FLAGS_NAME).exists(),
+        "{} contains no local cluster",
+        directory.display()
+    );
+    lock_directory(directory)
 }
 
 /// Returns the canonical path and the lock.

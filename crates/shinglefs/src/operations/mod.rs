@@ -8,6 +8,7 @@ pub mod drives;
 pub mod file_info;
 pub mod fsck;
 pub mod inventory;
+pub mod maintenance;
 pub mod metadata;
 pub mod mounts;
 mod node_record;
@@ -18,6 +19,7 @@ pub mod space;
 pub mod top;
 pub mod topology;
 pub mod trash;
+pub mod upgrade;
 
 use std::time::Duration;
 
@@ -28,7 +30,7 @@ use shinglefs_protocol::cluster::{
     AdminAction, ChangeCluster, ChangeEffect, ClusterStatus, GetClusterStatus, NodeLiveness,
 };
 use shinglefs_protocol::session::ShardRequest;
-use shinglefs_protocol::{Error, NodeId};
+use shinglefs_protocol::{Error, NodeId, Request};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::Period;
@@ -36,6 +38,7 @@ use crate::process::print_line;
 
 /// Covers an election of the group that is asked.
 pub const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const DRY_RUN_NOTICE: &str = "Dry run: the change is permitted, and was not made.";
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -86,8 +89,12 @@ async fn change_cluster(
     action: AdminAction,
     is_dry_run: bool,
 ) -> Result<ChangeEffect> {
-    let request = ChangeCluster { action, is_dry_run };
-    match wait_for_leader("cluster map", cluster.call_map_leader(&request)).await? {
+    request_change(cluster, &ChangeCluster { action, is_dry_run }).await
+}
+
+/// Calls the map leader, which may refuse.
+async fn request_change<R: Request>(cluster: &ClusterClient, request: &R) -> Result<R::Response> {
+    match wait_for_leader("cluster map", cluster.call_map_leader(request)).await? {
         Err(Error::InvalidRequest { reason }) => bail!("refused: {reason}"),
         result => Ok(result?),
     }

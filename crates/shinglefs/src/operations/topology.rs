@@ -1,11 +1,11 @@
-//! `drain`, `remove`, `maintenance`, `set-shards` and `wait-healthy`.
+//! `drain`, `remove`, `set-shards` and `wait-healthy`.
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_maintenance::list_columns;
-use shinglefs_node::admin::{ListDataDrives, ListUnverifiedDrives};
+use shinglefs_node::admin::ListDataDrives;
 use shinglefs_protocol::cluster::{
     AdminAction, ClusterStatus, Health, NodeInfo, NodeLiveness, NodeMode, Problem, ProblemKind,
 };
@@ -15,15 +15,15 @@ use shinglefs_recovery::{DRIVE_SCAN_TIMEOUT, HandOverCopies};
 use tokio::time::timeout;
 
 use super::{
-    Switch, change_cluster, fetch_status, find_unreported_problem, query_shard, wait_for_completion,
+    DRY_RUN_NOTICE, change_cluster, fetch_status, find_unreported_problem, query_shard,
+    wait_for_completion,
 };
-use crate::admin::{AdminArguments, CALL_TIMEOUT, call_node};
+use crate::admin::{AdminArguments, CALL_TIMEOUT, Connector, call_node};
 use crate::config::{Period, parse_hex_id};
 use crate::process::print_line;
 use crate::status::get_pending_repair_bytes;
 
 const DETECTION_TIMEOUT: Period = Period(std::time::Duration::from_secs(30));
-const DRY_RUN_NOTICE: &str = "Dry run: the change is permitted, and was not made.";
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
@@ -65,15 +65,15 @@ impl TargetArguments {
 }
 
 #[derive(clap::Args)]
-struct ChangeArguments {
+pub(super) struct ChangeArguments {
     #[command(flatten)]
-    admin: AdminArguments,
+    pub admin: AdminArguments,
     /// Make all checks, but change nothing
     #[arg(long = "dry-run")]
-    is_dry_run: bool,
+    pub is_dry_run: bool,
 }
 
-fn get_node(status: &ClusterStatus, node: NodeId) -> Result<&NodeInfo> {
+pub(super) fn get_node(status: &ClusterStatus, node: NodeId) -> Result<&NodeInfo> {
     (status.map.nodes.get(&node)).with_context(|| format!("the cluster has no {node}"))
 }
 
@@ -287,109 +287,6 @@ pub async fn run_remove(arguments: RemoveArguments) -> Result<()> {
 }
 
 #[derive(clap::Args)]
-pub struct MaintenanceArguments {
-    #[command(flatten)]
-    change: ChangeArguments,
-    /// `on` returns when the node may be stopped, `off` when it has rejoined
-    state: Switch,
-    /// The node's id
-    #[arg(long, value_name = "ID")]
-    node: u32,
-    /// How long to wait for that
-    #[arg(long, value_name = "DURATION", default_value = "10m")]
-    timeout: Period,
-}
-
-pub async fn run_maintenance(arguments: MaintenanceArguments) -> Result<()> {
-    let cluster = arguments.change.admin.connect().await?;
-    let (node, limit) = (NodeId(arguments.node), Some(arguments.timeout));
-    ensure!(
-        get_node(&fetch_status(&cluster).await?, node)?.mode != NodeMode::Draining,
-        "{node} is draining; `shinglefs drain --cancel --node {}` ends that",
-        node.0
-    );
-    let mode = match arguments.state {
-        Switch::On => NodeMode::Maintenance,
-        Switch::Off => NodeMode::Active,
-    };
-    let action = AdminAction::SetNodeMode(node, mode);
-    if arguments.change.is_dry_run {
-        change_cluster(&cluster, action, true).await?;
-        return print_line(DRY_RUN_NOTICE);
-    }
-    if mode == NodeMode::Active {
-        // The node stays exempt from the grace period until it is back.
-        wait_for_completion(limit, async || describe_absence(&cluster, node).await).await?;
-        change_cluster(&cluster, action, false).await?;
-        return print_line(format!("{node} is active."));
-    }
-    change_cluster(&cluster, action.clone(), false).await?;
-    wait_for_completion(limit, async || {
-        let groups = fetch_status(&cluster).await?.groups;
-        let led_count = groups
-            .iter()
-            .filter(|group| group.leader == Some(node))
-            .count();
-        if led_count > 0 {
-            return Ok(Some(format!("{node} leads {led_count} groups")));
-        }
-        // Another node may have failed during the wait.
-        let check = change_cluster(&cluster, action.clone(), true).await;
-        Ok(check.err().map(|error| format!("{error:#}")))
-    })
-    .await?;
-    print_line(format!("{node} is in maintenance, and may be stopped."))
-}
-
-/// Returns `None` if `node` has verified its drives and has caught up in its groups.
-async fn describe_absence(cluster: &ClusterClient, node: NodeId) -> Result<Option<String>> {
-    // The map alone may still describe the process that was stopped a moment ago.
-    let descriptions = match call_node(cluster, node, &ListDataDrives).await {
-        Ok(descriptions) => descriptions,
-        Err(error) => return Ok(Some(format!("{error:#}"))),
-    };
-    let status = fetch_status(cluster).await?;
-    let is_up = |node| get_node(&status, node).is_ok_and(|info| info.liveness == NodeLiveness::Up);
-    let mut drives = descriptions
-        .iter()
-        .flat_map(|description| &description.drive);
-    if !is_up(node) || !drives.all(|drive| status.map.drives.contains_key(drive)) {
-        return Ok(Some(format!("{node} has not reported to the map leader")));
-    }
-    let unverified_drives = match call_node(cluster, node, &ListUnverifiedDrives).await {
-        Ok(drives) => drives,
-        Err(error) => return Ok(Some(format!("{error:#}"))),
-    };
-    let is_accepted = |drive| {
-        status
-            .map
-            .drives
-            .get(drive)
-            .is_some_and(|info| info.node == node)
-    };
-    if unverified_drives.iter().any(is_accepted)
-        || status.list_unverified_nodes().contains(&node)
-        || !status.outdated_shards.is_empty()
-    {
-        return Ok(Some(format!(
-            "{node} is checking its drives against all shards"
-        )));
-    }
-    let lagging_group = status.groups.iter().find(|group| {
-        let expected_voters = (group.voters.iter()).filter(|&&voter| {
-            voter == node || is_up(voter) && !status.is_voter_faulty(group, voter)
-        });
-        group.voters.contains(&node) && group.healthy_voter_count < expected_voters.count()
-    });
-    Ok(lagging_group.map(|group| {
-        format!(
-            "the {} has {} healthy voters",
-            group.group, group.healthy_voter_count
-        )
-    }))
-}
-
-#[derive(clap::Args)]
 pub struct SetShardsArguments {
     #[command(flatten)]
     change: ChangeArguments,
@@ -431,9 +328,21 @@ pub struct WaitHealthyArguments {
 
 pub async fn run_wait_healthy(arguments: WaitHealthyArguments) -> Result<()> {
     let connector = arguments.admin.create_connector()?;
+    wait_until_healthy(&connector, arguments.timeout, arguments.is_space_ignored).await?;
+    if arguments.is_space_ignored {
+        return print_line("The cluster has its full redundancy.");
+    }
+    print_line("The cluster is healthy.")
+}
+
+pub async fn wait_until_healthy(
+    connector: &Connector,
+    limit: Option<Period>,
+    is_space_ignored: bool,
+) -> Result<()> {
     let is_awaited = |problem: &Problem| match problem.health {
         Health::Healthy => false,
-        Health::Degraded => !(arguments.is_space_ignored && problem.kind == ProblemKind::Space),
+        Health::Degraded => !(is_space_ignored && problem.kind == ProblemKind::Space),
         Health::Unavailable => true,
     };
     let find_problem = async || -> Result<Option<String>> {
@@ -443,12 +352,8 @@ pub async fn run_wait_healthy(arguments: WaitHealthyArguments) -> Result<()> {
         }
         find_unreported_problem(&connector.connect(CALL_TIMEOUT).await?, &status).await
     };
-    wait_for_completion(arguments.timeout, async || {
+    wait_for_completion(limit, async || {
         Ok((find_problem().await).unwrap_or_else(|error| Some(format!("{error:#}"))))
     })
-    .await?;
-    if arguments.is_space_ignored {
-        return print_line("The cluster has its full redundancy.");
-    }
-    print_line("The cluster is healthy.")
+    .await
 }

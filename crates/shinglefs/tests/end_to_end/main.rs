@@ -16,3 +16,4 @@ mod setup;
 mod space;
 mod subdirectory;
 mod trash;
+mod upgrades;

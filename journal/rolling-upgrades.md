@@ -1,0 +1,59 @@
+# Rolling upgrades
+
+## Problem
+
+Each of the first six releases changed the wire protocol, and peers demanded equal versions. So every upgrade unmounted all hosts and stopped all nodes, while training jobs run for weeks.
+Three things tied the cluster to one binary:
+
+- Structs are positional arrays, so an added field fails the old decoder.
+- A leader logged `RulesVersion::default()`, its binary's newest rules. One upgraded leader would have stopped the four old replicas.
+- Digests cover encoded snapshots. A new record makes correct replicas look divergent, which stops zone resets.
+
+## Messages
+
+| Option | Result |
+|---|---|
+| Encode for the version that each connection negotiates | Rejected. A frame is encoded before its connection exists, to keep the order of calls. A relay and the Raft log carry encoded bodies to peers that their encoder never met. Each type needs two encodings |
+| Named fields, with unknown ones ignored | Rejected. It enlarges every message and row, and an old node that silently drops a precondition gives a wrong answer |
+| Send only what the cluster's active version defines | Chosen. One encoding serves connections, relays, logs and snapshots. An old decoder that meets a new field fails, and never misreads |
+
+The cost is that a new feature waits for `finalize`, and that a developer must test the active version before setting a new field. No test here sees a field that is set too early, unless the change brings its own.
+
+A struct gets at most one omittable field. With two, an array that omits the first and has the second is misread.
+
+## Refusing old processes
+
+The handshake carries both ranges and each end's active version. A check in the relay was the first plan, and has a hole: a relay that has missed the activation has connections to both ends that were valid when they were made.
+So each frame has 2 more bytes, the caller's highest version, and the target checks them. The same field shows `finalize` an old `import`, which no table lists.
+
+A node does not take the active version from a handshake. A stray node of an earlier cluster with the same authority could otherwise lock this one out. For the same reason a refused node logs and waits, and does not exit.
+
+`finalize` asks every node directly, because a heartbeat may describe the process before a rollback. A node that is down blocks it. Mounts are soft state of the map leader, and a rolling restart always moves that leader.
+Storing mounts in the map would cost 1,500 changes for each upgrade, so a new leader instead waits as long as a silent mount stays listed, 34 s.
+
+## Rules
+
+A shard's new leader may have an older map than its predecessor, and two proposals can pass each other. So the state keeps the highest rules that it has applied, and the leader's choice is only a lower bound.
+
+A binary that leads a map whose active version it does not support raises it to its own lowest. That is the upgrade from a4452cf6, whose map has none, and it also lets a stopped cluster skip releases.
+In a running cluster such a node gets no connection, so it cannot lead.
+
+## A second release for the test
+
+| Option | Result |
+|---|---|
+| Build the previous release, or a patched tree | The most real. It rebuilds the workspace, about 6 CPU-minutes here, and no previous release speaks version 9 yet |
+| A Cargo feature | The same rebuild, and test code in the product |
+| An environment variable that raises the version | An operator could finalize a version that does not exist |
+| Change the version range in a copy of the executable | Chosen. The range is a tagged static, and the product has no test code |
+
+`RulesVersion` became a number for that, encoded as before. The copy logs `V8`, which the original really cannot decode. Its types and effects are the same, so the compatibility of changed types rests on the listing below.
+
+## The listing of wire types
+
+The tracer of stored types needs each root as a Rust type, and most of the 149 requests are private to their crates. A test in each of those crates, or a tracer in each route of the shipped binary, were the alternatives.
+Parsing the source with `syn` needs no hook, cannot miss a new request, and sees the serde attributes that compatibility depends on. It does not see into openraft's types, so it lists that crate's version.
+
+## Stored state of a4452cf6
+
+The first logs with `V6` failed an assertion of `stored_logs`, that an export equals a snapshot. Exports omit recent changes by design, and no earlier stored log had any. The assertion now excepts that table.

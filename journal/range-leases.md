@@ -66,4 +66,4 @@ The kernel's invalidation locks each page, and writes back a dirty one. A protot
 
 A dead or partitioned holder now delays conflicting calls until its session ends, after 30 s. A file's only writer holds all of it, so the first call of a second mount conflicts wherever it is.
 
-MEASUREMENTS
+

@@ -45,3 +45,7 @@ Above 16 ranges, the nearest ones are joined, and a write that fits into one of 
 ## Tests
 
 `K138_buffered_write_replaces_later_change` and `K138_partial_page_write_replaces_later_store`. `K138_write_replaces_store_of_old_value` and `K138_write_replaces_scattered_store` are expected to fail.
+
+## Settled by range leases
+
+The mechanism above is gone; see [range-leases.md](../range-leases.md). A fill beside an `O_RDWR` descriptor recalls the other mount's write, which thereby commits before any store.

@@ -57,3 +57,7 @@ Stores that commit promptly are still merged by value with a change that the sha
 ## Tests
 
 `K161_late_stores_corrupt_checkpoint`, `K161_late_stores_corrupt_overwritten_checkpoint`, and `K161_write_redates_old_stores` for a `write` that reset the time of its page.
+
+## Settled by range leases
+
+The mechanism above is gone; see [range-leases.md](../range-leases.md). A write, hole or truncation recalls the mapped pages, so it follows their stores and later stores see it.

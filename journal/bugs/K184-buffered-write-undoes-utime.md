@@ -38,3 +38,7 @@ It also remains if the error exceeds the gap between the calls plus 50 ms. That 
 ## Tests
 
 `K184_buffered_write_undoes_utime`, `K184_stat_hides_later_utime`, `K184_commit_undoes_immediate_utime`, `K184_commit_undoes_recent_utime`, `K184_commit_undoes_utime_after_restart` and `K184_commit_undoes_utime_after_snapshot`. `K184_late_commit_undoes_immediate_utime` is expected to fail.
+
+## Settled by range leases
+
+The mechanism above is gone; see [range-leases.md](../range-leases.md). An explicit time recalls all leases first. A holder that has expired learns of it from its own record.

@@ -39,3 +39,7 @@ If a relocation merges the extent under a write with another mount's later one, 
 ## Tests
 
 `K260_forgotten_change_drops_disjoint_bytes`, `K260_forgotten_change_drops_disjoint_overwrite`, `K260_forgotten_hole_drops_disjoint_write`, and the unit tests `forgotten_write_conflicts_only_with_its_own_bytes` and `forgotten_removal_conflicts_only_with_its_own_range`. `K260_evicted_hole_drops_disjoint_write` is expected to fail.
+
+## Settled by range leases
+
+The mechanism above is gone; see [range-leases.md](../range-leases.md). A disjoint change is compared with the expired holder's own record, which no other file can evict.

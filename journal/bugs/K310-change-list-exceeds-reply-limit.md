@@ -33,3 +33,7 @@ A buffered write inside such a span fails with `ESTALE` if it may precede those 
 ## Tests
 
 The `K310` scenarios, of which `summary_drops_ordered_writes` is expected to fail in some runs.
+
+## Settled by range leases
+
+The mechanism above is gone; see [range-leases.md](../range-leases.md). No list of changes orders writes any more.

@@ -42,3 +42,7 @@ From the code, a read of a refused write also takes a forgotten change to cover 
 
 `K333_snapshot_drops_write_beside_stores`, `K333_forgotten_write_drops_write_behind_stores` and `snapshot_keeps_only_the_changes_of_files_with_a_write_back`.
 Without the fix, the second fails only in some runs. `K333_evicted_stores_drop_disjoint_write` is expected to fail. Only their own commits replay the seeds.
+
+## Settled by range leases
+
+The mechanism above is gone; see [range-leases.md](../range-leases.md). No history is consulted. An expired holder's record has the bytes that stores have only repeated.

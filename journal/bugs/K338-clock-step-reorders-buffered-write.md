@@ -31,3 +31,7 @@ None.
 ## Tests
 
 `K338_clock_step_reorders_buffered_write`, whose four cases fail without the fix. `K338_reported_clock_step_drops_later_write` fails with that attempt.
+
+## Settled by range leases
+
+The mechanism above is gone; see [range-leases.md](../range-leases.md). No wall clock orders data any more.

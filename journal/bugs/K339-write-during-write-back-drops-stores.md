@@ -29,3 +29,7 @@ None for a merge that succeeds.
 ## Tests
 
 The `K339` scenario, which is expected to fail in some runs.
+
+## Settled by range leases
+
+The mechanism above is gone; see [range-leases.md](../range-leases.md). The other mount's write has dropped the page before it returned, so the write-back needs no merge.

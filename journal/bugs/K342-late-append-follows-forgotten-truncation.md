@@ -34,3 +34,7 @@ From the code, a late append to a recovered file still commits after such an evi
 
 `K342_late_append_follows_forgotten_truncation`, `K342_earlier_truncation_drops_append`, `K342_recovered_log_drops_append`, and the unit tests `forgotten_truncation_conflicts_with_an_append_unless_it_extends_the_file` and `forgotten_truncation_keeps_its_version_and_time`.
 `K342_evicted_truncation_drops_later_append` is expected to fail.
+
+## Settled by range leases
+
+The mechanism above is gone; see [range-leases.md](../range-leases.md). A truncation recalls appends. An expired holder's record has only the truncations after its expiry, and a missing record counts as a conflict.

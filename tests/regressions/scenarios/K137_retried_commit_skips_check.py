@@ -10,7 +10,7 @@ With --control the earlier writes fit into one stripe.
 import os
 import time
 
-from harness.calls import get_outcome
+from harness.calls import get_outcome, start_thread
 from harness.cluster import log
 from harness.files import KIB, MIB, read_file, write_all, write_file
 from harness.scenario import IS_CONTROL, run_scenario
@@ -26,10 +26,13 @@ def check_short_partition(cluster):
         cluster.network.isolate_mount("mount-0")
         write_all(descriptor, b"A" * (16 * KIB if IS_CONTROL else 4 * MIB))
         time.sleep(0.5)
-        write_file(f"{paths[1]}.tmp", expected)
+        # It waits for the isolated mount's lease.
+        rewrite = start_thread(write_file, f"{paths[1]}.tmp", expected)
+        time.sleep(0.5)
+        cluster.network.remove_partitions()
+        rewrite.result()
         os.rename(f"{paths[1]}.tmp", paths[1])
         assert read_file(paths[2]) == expected
-        cluster.network.remove_partitions()
         time.sleep(4)
         outcome = get_outcome(os.close, descriptor)
         actual = read_file(paths[2])
@@ -47,6 +50,9 @@ def check_long_partition(cluster):
         descriptors[name] = os.open(f"{cluster.mounts[0]}/{name}", os.O_CREAT | os.O_WRONLY)
         write_file(f"{cluster.mounts[1]}/{name}", b"header")
     time.sleep(1)
+    for descriptor in descriptors.values():
+        # As the only remaining writer, the mount gets the lease of the whole file.
+        os.pwrite(descriptor, b"A", 0)
     cluster.network.isolate_mount("mount-0")
     for descriptor in descriptors.values():
         write_all(descriptor, b"A" * (16 * KIB if IS_CONTROL else 1280 * KIB))
@@ -70,4 +76,4 @@ def check_cluster(cluster):
     return check_short_partition(cluster) + check_long_partition(cluster)
 
 
-run_scenario(check_cluster, timeout=70, drive_size="64MiB", mounts=3, has_network_faults=True)
+run_scenario(check_cluster, timeout=130, drive_size="64MiB", mounts=3, has_network_faults=True)

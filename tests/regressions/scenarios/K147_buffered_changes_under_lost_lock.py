@@ -23,6 +23,11 @@ def change_file(mount, name, barrier):
         fcntl.lockf(lock, fcntl.LOCK_EX, 1, NAMES.index(name))
     is_append = name in ("killed", "unlocked")
     descriptor = os.open(f"{mount}/{name}", os.O_RDWR | os.O_APPEND * is_append)
+    if is_append:
+        # Without a lease from an earlier append, the next one would wait for the cluster.
+        os.ftruncate(descriptor, 0)
+        os.write(descriptor, b"old")
+        os.fsync(descriptor)
     barrier.wait()
     barrier.wait()
     if is_append:

@@ -5,33 +5,22 @@ With --control, the second mount overwrites 4,000 bytes.
 """
 
 import os
-import signal
-import time
 
 from harness.calls import get_outcome
-from harness.cluster import log
 from harness.files import read_file, write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
 SIZE_BYTES, RANGE_COUNT = 20_000, 4000 if IS_CONTROL else 9000
-MAX_COMMIT_DELAY_SECONDS = 5
 
 
 def check_cluster(cluster):
     path, other_path = (f"{mount}/shared" for mount in cluster.mounts)
     write_file(path, b"o" * SIZE_BYTES)
     descriptor, other_descriptor = (os.open(name, os.O_WRONLY) for name in (path, other_path))
-    start_time = time.monotonic()
     os.write(descriptor, b"a" * SIZE_BYTES)
-    # The pause only keeps the write buffered if a loaded host needs over 2 s for the overwrites.
-    cluster.send_signal("mount-0", signal.SIGSTOP)
-    time.sleep(0.1)
     for offset in range(0, 2 * RANGE_COUNT, 2):
         os.pwrite(other_descriptor, b"b", offset)
     os.close(other_descriptor)
-    cluster.send_signal("mount-0", signal.SIGCONT)
-    log(f"the overwrites took {(duration := time.monotonic() - start_time):.1f} s")
-    assert duration < MAX_COMMIT_DELAY_SECONDS, f"duration={duration} makes the write late"
     outcome, actual = get_outcome(os.fsync, descriptor), read_file(other_path)
     if outcome != "ok" or actual != (b"ba" * RANGE_COUNT).ljust(SIZE_BYTES, b"a"):
         return f"fsync returned {outcome}, and {actual.count(b'o')} old bytes remain"

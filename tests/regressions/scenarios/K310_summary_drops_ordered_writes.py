@@ -9,7 +9,7 @@ import os
 import time
 from unittest import SkipTest
 
-from harness.calls import Call
+from harness.calls import Call, start_thread
 from harness.cluster import log
 from harness.files import read_file, write_file
 from harness.scenario import IS_CONTROL, run_scenario
@@ -36,11 +36,12 @@ def check_cluster(cluster):
     for node in cluster.nodes[:2]:
         cluster.inject_fault(node, 0, "clear")
     start_time = time.monotonic()
-    os.pwrite(descriptor, b"aa", 0)
-    os.pwrite(descriptor, b"a", 3)
+    # They wait for the other mount's commit, and so for the drives.
+    writes = start_thread(lambda: [os.pwrite(descriptor, b"aa", 0), os.pwrite(descriptor, b"a", 3)])
     for node in cluster.nodes[2:]:
         cluster.inject_fault(node, 0, "clear")
     os.close(other_descriptor)
+    writes.result(40)
     log(f"the commits took {time.monotonic() - start_time:.1f} s")
     outcome = Call(os.fsync, descriptor).wait_for_outcome(40)
     actual = read_file(other_path)[:4]

@@ -1,4 +1,4 @@
-# Expected: failure in some runs
+# Possible violation: ^the writer's fstat returned the size 0$
 """On a mount in its own pid namespace, a writer's fstat omits a dropped append beside a reader."""
 
 import os

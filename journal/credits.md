@@ -52,7 +52,8 @@ Nothing was measured with more mounts, or on an aged cluster. A checkpoint needs
 
 ## Costs
 
-- The first write to a file that was opened, not created, takes one request. So does every write once a quota is used up, also to a reserved range.
+- An `open` for writing takes one more request, in parallel. With that request at the first write instead, `munmap` waited during an outage.
+- Once a quota is used up, every write takes a request, also to a reserved range.
 - A write that needs the credit of a dead mount waits up to 30 s.
 - A mount that outlives its session still commits its buffer, which can exceed a quota.
 - After a failover, the new leader does not count unreported credit against the free space. The margin of 5% has to absorb that.

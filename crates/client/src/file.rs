@@ -36,6 +36,14 @@ pub struct File {
 impl Client {
     /// Asks the inode's shard unless the file is leased and already open, so the handle sees every completed close (P3).
     pub async fn open_file(&self, inode: InodeId, access: Access) -> Result<File> {
+        let open = self.open_handle(inode, access);
+        match access {
+            Access::ReadOnly => open.await,
+            Access::ReadWrite => Box::pin(self.open_with_credit(inode, open)).await,
+        }
+    }
+
+    async fn open_handle(&self, inode: InodeId, access: Access) -> Result<File> {
         let write_clock_time = self.state.open_inodes.lock().write_clock.get_time();
         // Holding the shared state keeps `commit_count` comparable with its buffer's later counts.
         let open_inode = self.find_open_inode(inode);

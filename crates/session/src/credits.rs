@@ -159,6 +159,16 @@ impl FileCredit {
         self.charge(&mut state, credit.account, charged_bytes)
     }
 
+    /// Keeps a keep-alive from returning the credit that a file which is being opened will probably use.
+    pub fn retain_last_account(&self) {
+        self.forget_account();
+        let mut assignment = self.assignment.lock();
+        let mut state = self.pool.0.lock();
+        let account = state.last_account;
+        state.get_account(account).file_count += 1;
+        *assignment = Some((account, AccountVersion::default()));
+    }
+
     /// Makes the next write ask the shard.
     pub fn forget_account(&self) {
         if let Some((account, _)) = self.assignment.lock().take() {

@@ -3,21 +3,61 @@
 use std::time::Duration;
 
 use shinglefs_protocol::activity::WaitCause;
-use shinglefs_protocol::credit::{AcquireCredit, Admission};
+use shinglefs_protocol::credit::{AcquireCredit, Admission, Credit};
 use shinglefs_protocol::quota::RefreshUsage;
-use shinglefs_protocol::{Error, FileError, Result};
+use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_session::Charge;
 use tokio::time::{Instant, sleep};
 
-use crate::WritePosition;
 use crate::open_inodes::OpenInode;
 use crate::write::WriteCharge;
+use crate::{Client, File, WritePosition};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// A shard forgets a waiting write that has not asked again within 2 s.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
 /// A shorter wait is usually for the root's shard, so this mount's own credit is no obstacle.
 const RETURN_DELAY: Duration = Duration::from_millis(20);
+
+impl Client {
+    /// Asks for credit beside the `open` of a writer, so that neither its first write nor a write-back during
+    /// an outage waits for that.
+    pub(crate) async fn open_with_credit(
+        &self,
+        inode: InodeId,
+        open: impl Future<Output = Result<File>>,
+    ) -> Result<File> {
+        if (self.find_open_inode(inode)).is_some_and(|file| file.credit.try_charge(0).is_some()) {
+            return open.await;
+        }
+        let placeholder = self.state.sessions.open_file_credit(inode.shard());
+        placeholder.retain_last_account();
+        let (file, credit) = futures::join!(open, self.prefetch_credit(inode));
+        let file = file?;
+        if let Some(credit) = credit {
+            file.inode.credit.add_credit(credit, 0);
+        }
+        Ok(file)
+    }
+
+    async fn prefetch_credit(&self, inode: InodeId) -> Option<Credit> {
+        let (sessions, shard) = (&self.state.sessions, inode.shard());
+        let request = AcquireCredit {
+            session: sessions.wait_for_session(shard).await,
+            inode,
+            offset: None,
+            length_bytes: 0,
+            is_reservation: false,
+            balances: sessions.list_balances(shard),
+            wait_duration: Duration::ZERO,
+        };
+        // The open reports any error itself.
+        match self.cluster().call_shard(&request).await {
+            Ok(Admission::Granted { credit, .. }) => Some(credit),
+            _ => None,
+        }
+    }
+}
 
 impl OpenInode {
     /// Returns `None` if [`Self::take_credit`] would ask the shard.

@@ -259,6 +259,7 @@ pub fn holes_are_punched_and_found_on_other_mount(workspace: &Workspace) -> Resu
     writer.write_all_at(&[1; 13_000], DATA_OFFSET)?;
     let punch_hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
     fallocate(&writer, punch_hole, DATA_OFFSET + 100, 9000)?;
+    assert_eq!(fs::metadata(workspace.get_path(1, "a/sparse"))?.blocks(), 8);
     fallocate(&writer, FallocateFlags::empty(), DATA_OFFSET, 20_000)?;
     fallocate(&writer, FallocateFlags::KEEP_SIZE, DATA_OFFSET, 30_000)?;
 
@@ -266,7 +267,7 @@ pub fn holes_are_punched_and_found_on_other_mount(workspace: &Workspace) -> Resu
     let metadata = reader.metadata()?;
     assert_eq!(
         (metadata.len(), metadata.blocks()),
-        (DATA_OFFSET + 20_000, 8)
+        (DATA_OFFSET + 20_000, 30_000_u64.div_ceil(512))
     );
     let actual = [
         SeekFrom::Hole(0),

@@ -157,7 +157,12 @@ impl ShardLeader {
                 return Ok(Admission::Pending);
             }
             if has_all_grants {
-                table.grant_spare_credit(session, account, 0);
+                // A mount that asks for a write has spent its credit, which is outstanding until the commit.
+                let held_bytes = match request.length_bytes {
+                    0 => table.get_balance(session, account).get_outstanding_bytes(),
+                    _ => 0,
+                };
+                table.grant_spare_credit(session, account, held_bytes);
             }
             Ok(Admission::Granted {
                 credit: self.describe_credit(state, account, table.get_balance(session, account)),

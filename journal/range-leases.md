@@ -66,4 +66,16 @@ The kernel's invalidation locks each page, and writes back a dirty one. A protot
 
 A dead or partitioned holder now delays conflicting calls until its session ends, after 30 s. A file's only writer holds all of it, so the first call of a second mount conflicts wherever it is.
 
+Debug builds, 10 nodes and 4 mounts on one host of 32 cores whose load average was 65 to 85, so only large differences count. Each figure is the median and range of 9 runs in seconds, in three
+alternating sets. A run ends with each rank's `fsync`. The new build also has space credits.
 
+| Workload on one file | a4452cf6 | Range leases |
+|---|---|---|
+| 32 ranks write slices of 2 MiB, 128 KiB at a time | 0.74 (0.51 to 0.80) | 0.76 (0.65 to 0.90) |
+| 4 ranks write 8,192 interleaved rows of 1 KiB in ascending order | 0.37 (0.27 to 0.53) | 0.36 (0.31 to 0.64) |
+| The same in random order | 0.42 (0.30 to 0.57) | **7.82** (6.14 to 10.62) |
+| The same through mappings | 1.27 (1.05 to 1.51) | 1.05 (0.81 to 2.33) |
+| For comparison: 8 ranks each create, `fsync` and rename 25 files | 1.98 (1.66 to 2.54) | 2.12 (1.55 to 2.94) |
+
+Unpredictable small writes to a file with several writers pay one round trip each, which took about 3.6 ms on that host. The prediction of strides avoids it for ordered rows. Not tried: granting a random writer the free space around its write,
+which makes the next recall likely; and accepting the write before its grant, which brings back the problem.

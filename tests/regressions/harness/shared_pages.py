@@ -1,4 +1,4 @@
-"""Processes on two mounts that change their own slots of the same pages, so that leases alternate."""
+"""Processes on two mounts that change their own slots of the same pages."""
 
 import mmap
 import multiprocessing
@@ -61,7 +61,8 @@ def check_shared_pages(cluster: Cluster, changes: list[Change], slot_bytes: int)
     deadline = time.monotonic() + HANG_TIMEOUT_SECONDS
     for worker in workers:
         worker.join(max(deadline - time.monotonic(), 0))
-    if any((exit_codes := [worker.exitcode for worker in workers])) or None in exit_codes:
+    exit_codes = [worker.exitcode for worker in workers]
+    if any(code != 0 for code in exit_codes):
         return f"the workers have the exit codes {exit_codes}; None is a hang"
     content = read_file(jobs[0][0])
     for index, value in enumerate(last_values):

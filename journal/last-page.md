@@ -71,6 +71,19 @@ A write also no longer waits 15 ms for a reader that is its own thread.
 
 With that, a cached append can drop its copy before the reply, and the inode's lock keeps a raise from exposing it earlier. That fixes [K197](bugs/K197-cached-append-beside-reader.md).
 
+## Results
+
+On Linux 7.3 at load averages of 20 to 80, with a development build:
+
+| Scenario | a4452cf6 | Now |
+|---|---|---|
+| `K276_truncation_zeroes_refilled_page` | 10 of 20 files lost bytes, in both runs | None in 5 runs |
+| `K330_fill_of_other_page_zeroes_base` | 2 and 1 of 1,800 records | None in 4 runs |
+| `K350_lock_hides_concurrent_append` | 70 of 100 mappings | None in 4 runs |
+| `K197_cached_append_beside_reader` | 1 of 3,031 reads | None in 2 runs |
+| `K276_write_zeroes_refilled_page`, `K331`, `K362_write_back_beside_gap_write_zeroes_record` | None in 2 runs each, so these runs show no gain | None in 4 or 5 runs |
+| Fifth fastest of 30 gap writes after a read; also after an eviction | 17 ms; 420 ms | 0.9 ms; 11 ms |
+
 ## What remains
 
 - A mount that cannot reach its own mount point takes no lock and confirms no size.

@@ -47,12 +47,17 @@ In a running cluster such a node gets no connection, so it cannot lead.
 | An environment variable that raises the version | An operator could finalize a version that does not exist |
 | Change the version range in a copy of the executable | Chosen. The range is a tagged static, and the product has no test code |
 
-`RulesVersion` became a number for that, encoded as before. The copy logs `V8`, which the original really cannot decode. Its types and effects are the same, so the compatibility of changed types rests on the listing below.
+`RulesVersion` became a number for that, encoded as before. The copy logs `V8`, which the original really cannot decode. Its types and effects are the same, so it does not test the compatibility of changed types.
 
 ## The listing of wire types
 
 The tracer of stored types needs each root as a Rust type, and most of the 149 requests are private to their crates. A test in each of those crates, or a tracer in each route of the shipped binary, were the alternatives.
 Parsing the source with `syn` needs no hook, cannot miss a new request, and sees the serde attributes that compatibility depends on. It does not see into openraft's types, so it lists that crate's version.
+A prototype listed all requests and judged 13 kinds of change correctly. It is not in the repository yet, so no test detects a changed message.
+
+## Two wrong expectations of the test
+
+A shard stores its rules with its next command, so an idle one has none. And voters that were chosen before racks were set had three in one rack, which the map leader rightly refused to stop.
 
 ## Stored state of a4452cf6
 

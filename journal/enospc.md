@@ -26,3 +26,9 @@ A victim stops counting after five failures for lack of a destination. Failures 
 ## Cost
 
 A defect that stops the cleaner now stalls writers, where it gave them an error after a minute or two. So does a node that stays in maintenance while the other nodes are full.
+
+## Open
+
+Simulator seed 10000213 of b4d3a49d ends with `the cluster is full`, and so is never healthy. Its zones have seven rows, so up to a seventh of a segment is unreclaimable, and its ballast fills 85% and shrinks only above 90%.
+The probable cause is that this reserve is now reported. That is not confirmed: the next step is to compare `reserved_bytes` with the empty zones at the end of that seed.
+If they agree, the ballast's threshold must include the reserve. One known error of the measure is that a segment above the full width counts as zero overhead, although its overhead is negative.

@@ -99,3 +99,27 @@ A fourth model-run review, at c6e99a0, by a reviewer who wrote none of the chang
 | `lost_blocks.rs` | Stricter: on ten nodes it also checks `lost_bytes`, and both cases check the loss again after the node's removal |
 | `metadata_recovery.rs`, `quotas.rs` | As strict: the removed lines are imports, signatures and calls that moved or gained arguments |
 | `replica_digests.rs` | New since 2004859. Its only later change moved two lines into a function |
+
+## Range leases, credit and node confirmation
+
+A model-run review of a4452cf6 to 2642d2d6, by a reviewer who did not write the changes. It only read the tests, and ran none.
+
+| Test | Verdict |
+|---|---|
+| Three `K41` scenarios with a quota | Unchanged, but `write` now fails itself, so no deferred error arises. Only the simulator still rewrites a file after a drop |
+| `K40_directory_rename_ignores_lost_writes` | The same. No scenario has a directory's rename whose own commit fails |
+| `K104`, `K139`, `K42_read_after_dropped_writes`, three more `K40` | They no longer reach a drop. `K40_dropped_writes_are_published` and the ported `K42` scenarios replace them. The former has no call that must succeed, so the fence of its lost lock could also cause its `EIO` |
+| `K141_lock_of_reader`, `K173`, `K186`, `K201`, `refused_write_stays_visible_and_commits_once_it_fits` | Sound: no accepted write is refused. The scenarios now demand that it commits; the simulator test is gone |
+| `simulator::dropped_writes` | The same assertions, but the drop is injected into the client instead of caused by a shard |
+| `K137`, `K283`, `K310` | Sound: the second writer now waits for the first, so their old interleavings cannot occur. The content checks are unchanged. `K137` has 130 s instead of 70 s, for the end of a session |
+| `late_writes`, now `range_leases` | Sound: an isolated holder gets `ESTALE` in two cases that succeeded, because the conflicting call now outlasts its session. Only `K137` heals a partition while a recall waits |
+| `K291` | Looser. It cuts off two of five voters instead of the elected leader, so it reaches its trigger only if one of them wins |
+| `K274_idle_shards_each_hold_a_segment` | Looser, with the promise: it demands what `statfs` showed less one segment, and at least 40% of the capacity instead of 75% |
+| Seven allocator tests of `ENOSPC` | Sound: a writer now waits for a slow cleaner, which `admission.rs` checks. Nothing bounds that wait |
+| `rack_full_of_garbage_starts_cleaner_and_delays_writers` | Narrower: its racks are now equal, so garbage in the smallest of unequal racks is not covered |
+| `unnamed_files_join_a_later_tree_and_keep_its_inode_limit` | Narrower: the creation now fails, and a link above the limit is tried only across shards |
+| Markers | All are stricter than before, when they accepted any failure. `K96` still accepts wrong bytes, `K20` any error, and `K102` any other violation beside a stall. A possible violation that stays absent gives no warning |
+| `scripts/test` | Looser: if listing the test targets fails, it skips most integration tests and passes |
+
+The other changed tests are as strict or stricter, and the deleted unit tests of change histories, reservations and clocks went with their mechanisms.
+The simulator's workloads are unchanged: they still excuse `ENOSPC` from `fsync` and `close`, so only `simulator::credits` checks there that an accepted write commits.

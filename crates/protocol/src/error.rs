@@ -97,7 +97,8 @@ pub enum Error {
     /// The node may have missed a revocation or a recovery, so it serves and sends no request.
     #[error(
         "it reaches only {reached_count} of {member_count} nodes, and serves nothing without a majority; start \
-         the others, or restart it with those that never return in `node_settings.destroyed_nodes`"
+         the others, or restart it with changed addresses in `seeds`, and with the nodes that never return in \
+         `node_settings.destroyed_nodes`"
     )]
     NodeIsolated {
         reached_count: usize,

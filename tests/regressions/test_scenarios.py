@@ -26,8 +26,6 @@ def list_scripts():
 
 def judge_result(source, exit_status, output):
     """Return "passed", "skipped", "expected failure" or "failed"."""
-    source = source.replace("# Expected: failure in some runs", "# Possible violation: .")
-    source = source.replace("# Expected: failure", "# Expected violation: .")
     marker = MARKER.match(source)
     if exit_status == EXIT_SKIPPED:
         return "skipped"

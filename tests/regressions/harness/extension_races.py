@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from multiprocessing.synchronize import Event
 
+from harness.calls import get_outcome
 from harness.cluster import Cluster
 from harness.files import read_file, write_file
 from harness.scenario import IS_CONTROL
@@ -30,8 +31,11 @@ def query_size(descriptor: int, start_event: Event) -> None:
     os.fstat(descriptor)
 
 
-def is_record_lost(cluster: Cluster, call_name: str, index: int) -> bool:
-    """An odd `index` adds a concurrent `fstat`."""
+def run_round(cluster: Cluster, call_name: str, index: int) -> tuple[bool, str]:
+    """Return whether the record is lost, and the outcome of `fsync`.
+
+    An odd `index` adds a concurrent `fstat`.
+    """
     paths = [f"{mount}/{call_name}-{index}" for mount in cluster.mounts]
     write_file(paths[0], b"A" * RECORD_BYTES)
     first, second = os.open(paths[0], os.O_RDWR), os.open(paths[1], os.O_WRONLY)
@@ -53,12 +57,16 @@ def is_record_lost(cluster: Cluster, call_name: str, index: int) -> bool:
         stop_event.set()
         for process in processes:
             process.join()
-        os.fsync(first)
-    os.close(first)
+        outcome = get_outcome(os.fsync, first)
+    close_outcome = get_outcome(os.close, first)
+    assert close_outcome in ("ok", outcome), close_outcome
     os.close(second)
-    return read_file(paths[1])[RECORD_BYTES : 2 * RECORD_BYTES] != b"B" * RECORD_BYTES
+    return read_file(paths[1])[RECORD_BYTES : 2 * RECORD_BYTES] != b"B" * RECORD_BYTES, outcome
 
 
 def check_extension(cluster: Cluster, call_name: str) -> list[str]:
-    count = sum(is_record_lost(cluster, call_name, index) for index in range(ROUND_COUNT))
-    return [f"{call_name}: {count} of {ROUND_COUNT} files lost fsynced bytes"] if count else []
+    results = [run_round(cluster, call_name, index) for index in range(ROUND_COUNT)]
+    violations = [f"{call_name}: fsync returned {error}" for _, error in results if error != "ok"]
+    if count := sum(is_lost for is_lost, _ in results):
+        violations.append(f"{call_name}: {count} of {ROUND_COUNT} files lost fsynced bytes")
+    return violations

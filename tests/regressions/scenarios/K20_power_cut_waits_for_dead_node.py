@@ -1,4 +1,4 @@
-# Expected violation: with four of five nodes running, a creation is
+# Expected violation: with four of five nodes running, a creation is pending after
 """After a power cut that destroys one node, all calls wait for peer_boot_timeout."""
 
 from harness.calls import Call

@@ -1,3 +1,4 @@
+# Possible violation: ^\w+: fsync returned ESTALE$
 """Beside stores to the last page, `fallocate` or `ftruncate` makes its mount commit zeros over
 another mount's bytes. With --control, an fstat returns before the extension.
 """

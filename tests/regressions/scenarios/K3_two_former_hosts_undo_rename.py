@@ -1,4 +1,4 @@
-# Possible violation: the completed rename was undone
+# Possible violation: ^the completed rename was undone|^the shard stalls on its old drives$
 """Two nodes run on other hosts while a third is down, and then fall back to their former hosts and
 those hosts' old metadata drives. Only the other two voters know their generations, and these start
 12 s late. The old log marks count as confirmed, and a completed rename is undone.
@@ -36,7 +36,10 @@ def check_rename(cluster):
     time.sleep(12)
     cluster.start_nodes([2, 3])
     cluster.run_admin("wait-healthy --timeout 20")
-    names = sorted(call_with_timeout(os.listdir, second))
+    try:
+        names = sorted(call_with_timeout(os.listdir, second))
+    except TimeoutError:
+        return "the shard stalls on its old drives"
     content = call_with_timeout(read_file, f"{second}/checkpoint")
     if (names, content) != (["checkpoint"], b"new"):
         return f"the completed rename was undone: names={names} content={content}"

@@ -1,4 +1,4 @@
-# Possible violation: reads of 20 files with two nodes down
+# Possible violation: two nodes down: \{'EIO': \d+\}$
 """A moved drive puts two columns of a segment on one node. Until repair, the failure of that node
 and one other makes files unreadable.
 

@@ -23,7 +23,11 @@ def check_cluster(cluster):
     time.sleep(12)
     if not IS_CONTROL:
         cluster.log_admin("metadata recover")
+    # The drives return up to 10 s apart. With a quorum, the shard would replace the later voters.
+    cluster.stop_nodes(LAGGING_VOTERS)
     set_drive_faults(cluster, "clear")
+    time.sleep(12)
+    cluster.start_nodes(LAGGING_VOTERS)
     cluster.wait_until_healthy()
 
     assert cluster.get_status()["shards"][0]["voters"] == FAILING_VOTERS + LAGGING_VOTERS

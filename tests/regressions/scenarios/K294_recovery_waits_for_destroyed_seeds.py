@@ -1,5 +1,5 @@
-"""Three nodes of seven survive, one of which is among the five seeds. `metadata recover` must neither
-hang nor run, until the survivors' `destroyed_nodes` lists the others.
+"""Three nodes of seven survive, one of which is among the five seeds. `metadata recover` must
+neither hang nor run, until the survivors' `destroyed_nodes` lists the others.
 
 With --control, the seeds include all survivors.
 """

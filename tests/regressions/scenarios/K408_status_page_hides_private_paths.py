@@ -1,4 +1,4 @@
-"""`/metrics` and `/status.json` have no authentication, so they may name only what everyone may list."""
+"""`/metrics` and `/status.json` have no authentication, so they may name only public paths."""
 
 import json
 import os

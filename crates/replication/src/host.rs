@@ -319,7 +319,10 @@ impl ReplicaHost {
         } else if is_out_of_space || store.get_fill_ratio() >= 1.0 {
             Some(MetadataDriveFault::Full)
         } else {
-            self.get_context().scrubber.find_fault()
+            (self.get_context().scrubber.find_fault()).or_else(|| {
+                let reason = store.find_mark_error()?;
+                Some(MetadataDriveFault::UnusableLogMark { reason })
+            })
         }
     }
 
@@ -515,6 +518,9 @@ impl ReplicaHost {
         });
         self.add_replica_route(router, |replica, body| async move {
             replica.finish_comparison(body)
+        });
+        self.add_replica_route(router, |replica, body| async move {
+            replica.save_commit_mark(body).await
         });
 
         let host = self.clone();

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, GroupId, NodeId, define_requests};
 
 use crate::comparison::Verification;
-use crate::lost_state::Freshness;
+use crate::rejoin::Evidence;
 use crate::store::{Generation, Generations, Tombstones};
 use crate::types::{LogId, Member, RaftTypes, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
@@ -30,6 +30,8 @@ pub(crate) struct Append {
     pub is_pipelined: bool,
     /// The members' generations that the leader knows. Empty if `is_pipelined`.
     pub generations: Generations,
+    /// The last entry that needs no commit mark.
+    pub replicated_log_id: Option<LogId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +43,8 @@ pub(crate) struct AppendReply {
     pub fill_ratio: f64,
     pub readiness: Readiness,
     pub verification: Verification,
+    /// See [`Member::max_pinned_id`].
+    pub max_pinned_id: Option<u64>,
     /// How long the drive has not completed a command, or zero if that is below the term timeout.
     pub stall_duration: Duration,
     /// The recent delay of the node's process and drive, or zero if they are not slow.
@@ -144,6 +148,12 @@ pub(crate) struct FinishComparison {
     pub verification: Verification,
 }
 
+/// Returns `log_id`, a committed entry, once the replica's node has stored a commit mark for it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SaveCommitMark {
+    pub log_id: LogId,
+}
+
 /// Asks a node for the state of its replica of `group`, whichever id that has.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollReplica {
@@ -168,12 +178,12 @@ pub(crate) struct PollReply {
     pub min_map_term: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaReport {
     pub replica: ReplicaId,
     /// Changes with each restart of the replica.
     pub incarnation: u64,
-    pub freshness: Freshness,
+    pub evidence: Evidence,
     pub term: u64,
     pub last_log_id: Option<LogId>,
     /// The newest membership in the log.
@@ -188,7 +198,7 @@ pub(crate) struct ReplicaReport {
     pub sender_generation: Generation,
     /// Whether `sender_generation` is durable, or in the log mark of a node whose drive hangs.
     pub is_generation_stored: bool,
-    /// The members' generations that this replica knows.
+    /// The members' generations that this replica knew before the poll.
     pub generations: Generations,
 }
 
@@ -222,4 +232,5 @@ define_requests! {
     108: Envelope<BeginComparison> => Option<(Option<LogId>, Verification)>, Node, Control;
     109: Envelope<GetDigest> => Option<DigestReply>, Node, Control;
     110: Envelope<FinishComparison> => Option<Verification>, Node, Control;
+    111: Envelope<SaveCommitMark> => Option<LogId>, Node, Control;
 }

@@ -11,6 +11,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{GroupId, codec};
 
+use super::divergence::PreservedState;
 use super::entry_table::{EntryTable, StoredEntry};
 use super::generations::Generations;
 use super::snapshot::SnapshotLayout;
@@ -26,6 +27,8 @@ pub struct ReplicaHeader {
     pub snapshot: Option<(SnapshotMeta, SnapshotLayout)>,
     #[serde(default)]
     pub generations: Generations,
+    #[serde(default)]
+    pub preserved: Option<PreservedState>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use shinglefs_zone::{ZoneCondition, ZoneReport, ZonedDevice, list_unlabelled_zon
 
 use super::frame::{FrameHeader, FrameKind, FrameReader, Position};
 use super::record::{Record, ReplicaLogs, apply_record, decode_record};
-use super::snapshot::SnapshotFile;
+use super::snapshot::{SnapshotFile, SnapshotLayout};
 use super::writer::{LogWriter, LogZone};
 use super::{NodeRecord, PlanSummary, Store, StoreError, Tombstones};
 
@@ -202,12 +202,11 @@ fn adopt_replicas(
     let mut state = store.state.lock();
     state.batch = batch;
     for (replica, log) in logs {
-        let layout = log
-            .header
-            .as_ref()
-            .and_then(|header| header.snapshot.as_ref())
-            .map(|(_, layout)| layout);
-        let mut snapshot_zones = layout.iter().flat_map(|layout| &layout.zones);
+        let header = log.header.as_ref();
+        let layout = header.and_then(|header| Some(&header.snapshot.as_ref()?.1));
+        let preserved_layout = header.and_then(|header| Some(&header.preserved.as_ref()?.layout));
+        let layouts = layout.into_iter().chain(preserved_layout);
+        let mut snapshot_zones = layouts.flat_map(|layout| &layout.zones);
         let has_snapshot_zones = snapshot_zones.all(|(zone, length_bytes)| {
             zones
                 .get(zone)
@@ -221,15 +220,19 @@ fn adopt_replicas(
             state.queue_record(replica, Record::Delete);
             continue;
         }
-        if let Some(layout) = layout {
+        let mut adopt_file = |layout: &SnapshotLayout| {
             for (zone, _) in &layout.zones {
                 zones.remove(zone);
             }
-            state.snapshots.insert(
+            (
                 replica,
                 SnapshotFile::new(store.pool.clone(), layout.clone(), None),
-            );
-        }
+            )
+        };
+        state.snapshots.extend(layout.map(&mut adopt_file));
+        state
+            .preserved_files
+            .extend(preserved_layout.map(adopt_file));
         state.logs.insert(replica, log);
     }
 }

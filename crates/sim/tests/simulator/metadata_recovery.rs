@@ -6,7 +6,7 @@ use shinglefs_maintenance::{FsckReport, list_segments, purge_trash, repair_names
 use shinglefs_protocol::cluster::{AdminAction, ChangeCluster};
 use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
 use shinglefs_protocol::{
-    AllocationId, DriveId, Error, FileError, GroupId, InodeId, Result, ShardId, ZoneId,
+    AllocationId, DriveId, Error, FileError, GroupId, InodeId, Result, SegmentId, ShardId, ZoneId,
 };
 use shinglefs_recovery::{
     GroupPlan, RecoveryOptions, Source, Survey, check_accepted_loss, export_metadata,
@@ -211,6 +211,66 @@ fn periodic_copies_recover_a_shard_the_map_or_every_group() {
         );
         assert!(matches!(plan.source, Source::Copy(..)), "{plan:?}");
         verify_recovered_cluster(&mut cluster);
+    }
+}
+
+#[test]
+fn new_cluster_has_three_copies_of_each_group_at_once() {
+    let mut cluster = Cluster::start(1, ClusterOptions::default());
+    cluster.run_for(Duration::from_secs(3));
+    let survey = collect_survey(&mut cluster);
+    assert_eq!(survey.list_groups().len(), 3);
+    for group in survey.list_groups() {
+        assert!(survey.list_copies(group).len() >= 3, "{group}");
+    }
+}
+
+/// Returns the export of a file that the cleaner has since moved, and the segment that it refers to.
+fn export_staged_file(
+    cluster: &mut Cluster,
+    parent: &tempfile::TempDir,
+) -> (RecoveryOptions, SegmentId) {
+    write_files(cluster, &[1000]);
+    let options = export_groups(cluster, parent);
+    let staged_id = list_live_segments(cluster)[0].layout.id;
+    cluster.run_for(Duration::from_secs(90));
+    assert_ne!(list_live_segments(cluster)[0].layout.id, staged_id);
+    (options, staged_id)
+}
+
+#[test]
+fn recovery_returns_a_staged_file_that_the_cleaner_has_moved() {
+    let (mut cluster, parent) = (
+        Cluster::start(2, ClusterOptions::default()),
+        tempfile::tempdir().unwrap(),
+    );
+    let (options, _) = export_staged_file(&mut cluster, &parent);
+    let voters = list_voters(&mut cluster, ROOT_GROUP);
+    destroy_metadata_drives(&mut cluster, &voters);
+    let plan = recover_group(&mut cluster, ROOT_GROUP, options);
+    assert!(matches!(plan.source, Source::File(..)), "{plan:?}");
+    cluster.run_for(Duration::from_secs(5));
+    verify_files(&mut cluster, &[1000]);
+    assert!(check_filesystem(&mut cluster).is_clean());
+}
+
+#[test]
+fn pinned_segment_is_freed_after_the_copies_are_replaced() {
+    let options = ClusterOptions {
+        adjust_node_options: |options| options.metadata_copy_period = COPY_PERIOD,
+        ..ClusterOptions::default()
+    };
+    let (mut cluster, parent) = (Cluster::start(3, options), tempfile::tempdir().unwrap());
+    let (_, staged_id) = export_staged_file(&mut cluster, &parent);
+    for expected in [true, false] {
+        let segments = cluster.run_on_admin(async |auditor| auditor.audit_segments().await);
+        assert_eq!(
+            segments
+                .iter()
+                .any(|segment| segment.layout.id == staged_id),
+            expected
+        );
+        cluster.run_for(3 * COPY_PERIOD * u32::from(expected));
     }
 }
 

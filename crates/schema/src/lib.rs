@@ -68,24 +68,28 @@ impl Schema {
 
     /// Panics unless the schema equals `docs/format/NAME.txt`.
     pub fn assert_unchanged(&self, name: &str) {
-        let path = format!("docs/format/{name}.txt");
-        let full_path = Path::new(env!("CARGO_MANIFEST_DIR"))
-            .join("../..")
-            .join(&path);
-        let actual = self.format_text();
-        if std::env::var_os(UPDATE_VARIABLE).is_some() {
-            fs::write(&full_path, &actual).expect("the schema is writable");
-        }
-        let expected = fs::read_to_string(full_path).expect("the schema is readable");
-        let mut lines = (1..).zip(actual.lines().zip(expected.lines()));
-        let difference = lines.find(|(_, (actual, expected))| actual != expected);
-        assert!(
-            actual == expected,
-            "a stored type differs from {path}, first at (line, (actual, expected)) = \
+        assert_file_content(name, &self.format_text());
+    }
+}
+
+/// Panics unless `actual` equals `docs/format/NAME.txt`.
+pub fn assert_file_content(name: &str, actual: &str) {
+    let path = format!("docs/format/{name}.txt");
+    let full_path = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../..")
+        .join(&path);
+    if std::env::var_os(UPDATE_VARIABLE).is_some() {
+        fs::write(&full_path, actual).expect("the schema is writable");
+    }
+    let expected = fs::read_to_string(full_path).expect("the schema is readable");
+    let mut lines = (1..).zip(actual.lines().zip(expected.lines()));
+    let difference = lines.find(|(_, (actual, expected))| actual != expected);
+    assert!(
+        actual == expected,
+        "a type differs from {path}, first at (line, (actual, expected)) = \
              {difference:?}. If docs/format.md allows the change, run this test with \
              {UPDATE_VARIABLE}=1"
-        );
-    }
+    );
 }
 
 #[cfg(test)]

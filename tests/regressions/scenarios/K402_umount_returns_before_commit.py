@@ -6,6 +6,7 @@ the cluster is unreachable. Without the helper, it must still wait for the commi
 
 import ctypes
 import mmap
+import multiprocessing
 import os
 import signal
 
@@ -31,15 +32,28 @@ def signal_nodes(cluster, number):
         cluster.send_signal(f"node-{node}", number)
 
 
-def check_cluster(cluster):
-    write_file(path := f"{cluster.mounts[0]}/file", b"0" * FILE_BYTES)
+def store_and_unmap(path, connection):
     descriptor, protection = os.open(path, os.O_RDWR), mmap.PROT_READ | mmap.PROT_WRITE
     address = LIBC.mmap(None, FILE_BYTES, protection, mmap.MAP_SHARED, descriptor, 0)
     os.close(descriptor)
     ctypes.string_at(address, FILE_BYTES)
-    signal_nodes(cluster, signal.SIGSTOP)
+    connection.send("mapped")
+    connection.recv()
     ctypes.memset(address, ord("A"), FILE_BYTES)
+    connection.send("stored")
     assert LIBC.munmap(address, FILE_BYTES) == 0
+
+
+def check_cluster(cluster):
+    write_file(path := f"{cluster.mounts[0]}/file", b"0" * FILE_BYTES)
+    connection, writer_connection = multiprocessing.Pipe()
+    writer = multiprocessing.Process(target=store_and_unmap, args=(path, writer_connection))
+    writer.start()
+    assert connection.recv() == "mapped"
+    signal_nodes(cluster, signal.SIGSTOP)
+    connection.send("continue")
+    assert connection.recv() == "stored"
+    writer.join(2)  # Its write-back may wait for the cluster.
     outcomes = [
         unmount(cluster, cluster.binary, cluster.mounts[0]),
         unmount(cluster, cluster.binary, cluster.mounts[1], "--no-canonicalize"),

@@ -10,7 +10,7 @@ Each proof in [bugs/](bugs/) was checked against that rule. The named functions 
 | Id | Verdict | Evidence | Why no refusal |
 |---|---|---|---|
 | [K1](bugs/K1-rwf-append-overwrites.md) | Limit, for an append over zeros or after its own truncation | `fuse_write_flags` adds only the flags for synchronous writes, so an unknown `RWF_APPEND` is a `pwrite` at the kernel's size | Other such writes get `EINTR`. These two are how ranks write and rewrite one file |
-| K1 | Open, for an append that is still buffered | Another mount's append could recall it | |
+| K1 | Fixed, for an append that is still buffered. One race is open, from reading | Another mount's append recalls its lease. The mount does not keep that lease from `check_range` to the write | |
 | [K4](bugs/K4-append-is-split.md) | Open. The proposal was wrong | No request ends a call, but the inode's lock spans it, and the mount can wait for that lock. See below | A large append is ordinary |
 | [K6](bugs/K6-stale-parent-directory.md) | Limit | `getcwd` calls `prepend_path` under the RCU lock, and no operation of the filesystem | No request |
 | [K42](bugs/K42-read-after-dropped-writes.md) | Limit | `fuse_getattr` passes no file. The answer is the committed size, and the writer's `write`, `fsync` and `close` fail | It would fail every reader's `fstat`, and the permission check of each new `open` |

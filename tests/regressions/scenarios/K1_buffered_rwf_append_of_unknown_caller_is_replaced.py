@@ -1,4 +1,3 @@
-# Possible violation: ^the log holds b'(second|firstd)'$
 """On a mount in its own pid namespace, an RWF_APPEND is buffered at a fixed offset. Another mount
 appends there before its commit, and one record is lost.
 """

@@ -58,3 +58,7 @@ Nothing was measured with more mounts, or on an aged cluster. A checkpoint needs
 - A mount that outlives its session still commits its buffer, which can exceed a quota.
 - After a failover, the new leader does not count unreported credit against the free space. The margin of 5% has to absorb that.
 - Each exchange visits every quota. That was not measured with thousands of them.
+
+## A remaining stall
+
+On a host with a load average above 200, `K75_exceeded_quota_fills_write_buffer` blocked the write outside the quota in 3 of 12 runs. The cause is not established; the mount logged no wait.

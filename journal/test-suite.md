@@ -24,9 +24,18 @@ The CPU time includes the cluster's processes.
 
 | Option | Effect by these figures | Decision |
 |---|---|---|
-| One scenario for each core instead of each second core | 15.5 to 7.8 minutes | Done |
+| One scenario for each core instead of each second core | 15.5 to 7.8 minutes | Tried with 28 at once beside other work, on a host that stole 40% of the CPU. At a load average of 330, `status` did not answer in one scenario |
+| Two scenarios for every three cores | 15.5 to 11.8 minutes | Done |
 | The slow scenarios first | Removes a tail of up to 6.6 minutes | Done |
 | Share clusters between scenarios without faults | At most 1.7 s each: under 6% of the sum if all could share, or half a minute. Some fill the cluster, set quotas or read its counters, and a shared one would make results depend on their order | Not done |
 | Replace the remaining sleeps by conditions | The CPU time alone needs 6.1 minutes on 32 cores, so all sleeps together cost at most 1.7. Many wait out a timeout to show that nothing happens | Only in scenarios that are changed anyway |
 
 The wrong guess was that starting 509 clusters dominates, and that the scenarios need idle cores.
+
+The end-to-end tests wait for the disk: beside compilers, 93 threads were blocked on it, and the tests of full clusters had not ended after 13 minutes. They now use tmpfs where it has the space.
+Two had failed in that run, `adding_draining_and_removing_nodes_…` and `light_writers_share_open_zones_…`. Their messages were lost when the run was stopped, and both passed on tmpfs.
+
+## The byte model
+
+Its four workloads pass on a local filesystem (165 seeds), and a4452cf6 fails seed 0: an append that is buffered on one mount lands after another mount's later `fallocate`.
+With range leases, 60 seeds passed in 472 s at a load average above 300. With faults, 590 s showed no violation, but the 60 seeds did not end within the timeout. CI therefore runs 16 seeds of each.

@@ -2,4 +2,4 @@
 
 from byte_model.runner import run_byte_model
 
-run_byte_model(has_faults=False, default_seed_count=60)
+run_byte_model(has_faults=False, default_seed_count=16)

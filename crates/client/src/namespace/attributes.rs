@@ -36,11 +36,6 @@ impl Client {
         Ok((attributes, pending))
     }
 
-    /// Updates the cached times and link count of a directory, which no lease covers.
-    pub async fn refresh_directory(&self, inode: InodeId) -> Result<()> {
-        self.leases().fetch_attributes(inode).await.map(drop)
-    }
-
     /// A change of size or times first commits the file's buffered writes, so that a late commit
     /// cannot undo it. A change of size also sets the modification time.
     pub async fn set_attributes(&self, mut changes: SetAttributes) -> Result<Attributes> {

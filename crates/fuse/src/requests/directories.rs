@@ -38,10 +38,9 @@ impl DirectoryHandles {
 
     /// Refreshes the directory's times, by which an archiver detects a change during its listing.
     pub async fn open_directory(&self, node: INodeNo, inode: InodeId) -> RequestResult<FileHandle> {
-        let hold = self.client.hold_directory(inode);
-        let shard_handle = match tokio::try_join!(hold, self.client.refresh_directory(inode)) {
+        let shard_handle = match self.client.hold_directory(inode).await {
             Err(Error::File(FileError::StaleInode)) => None,
-            result => Some(result?.0),
+            result => Some(result?),
         };
         let handle = self.next_handle.fetch_add(1, Ordering::Relaxed);
         let directory = OpenDirectory {

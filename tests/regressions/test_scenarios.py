@@ -1,6 +1,5 @@
 """Runs each script in scenarios/ as one test. docs/testing.md describes the markers."""
 
-import itertools
 import re
 import subprocess
 import sys
@@ -11,6 +10,7 @@ import pytest
 from harness.scenario import EXIT_CORRECT, EXIT_SKIPPED, EXIT_VIOLATION, VIOLATION_PREFIX
 
 DIRECTORY = Path(__file__).parent
+SLOW_SCRIPT_SPACING = 8
 MARKER = re.compile(r"# (?P<kind>Expected|Possible) violation: (?P<pattern>.+)\n")
 
 
@@ -19,9 +19,11 @@ def list_scripts():
     scripts = {script.stem: script for script in sorted((DIRECTORY / "scenarios").glob("*.py"))}
     slow_names = (DIRECTORY / "slow_scenarios.txt").read_text().split()
     slow_scripts = [scripts.pop(name) for name in slow_names if name in scripts]
-    # Each worker starts with two consecutive tests, of which only one may be slow.
-    pairs = itertools.zip_longest(slow_scripts, scripts.values())
-    return [script for pair in pairs for script in pair if script]
+    # Most slow scripts take several cores, so they do not all start together.
+    ordered_scripts = list(scripts.values())
+    for index, script in enumerate(slow_scripts):
+        ordered_scripts.insert(index * SLOW_SCRIPT_SPACING, script)
+    return ordered_scripts
 
 
 def judge_result(source, exit_status, output):

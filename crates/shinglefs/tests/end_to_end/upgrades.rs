@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use shinglefs_bench::ClusterOptions;
 use shinglefs_protocol::codec;
 use shinglefs_protocol::version::VersionRange;
@@ -170,7 +172,11 @@ fn mixed_releases_serve_jobs_and_roll_back_until_the_upgrade_is_finalized() {
             .iter()
             .all(|path| *path == new_binary)
     );
+    let pid = Pid::from_raw(cluster.read_pid("node-3").trim().parse().unwrap()).unwrap();
+    let process = pidfd_open(pid, PidfdFlags::empty()).unwrap();
     cluster.kill_node(3).unwrap();
+    // The process keeps its port and its drives' locks until it has exited.
+    poll(&mut [PollFd::new(&process, PollFlags::IN)], None).unwrap();
     let config_path = directory.join("node-configs/node-3.toml");
     let log_path = directory.join("old-node.log");
     let mut command = create_command(directory, "node --config");

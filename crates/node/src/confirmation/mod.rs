@@ -306,6 +306,8 @@ impl RecordExchange {
         let rpc = &cluster.rpc().without_precondition();
         let (mut calls, mut pending_addresses) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut confirmed_time, mut was_confirmed) = (Instant::now(), true);
+        // It tells peers that refuse this node from those that are down.
+        let mut last_call_error = None;
         loop {
             let start_time = Instant::now();
             let known_digest = compute_digest(&self.host.get_node_record());
@@ -330,7 +332,8 @@ impl RecordExchange {
                 Err(error) => {
                     if confirmed_time.elapsed() > CALL_TIMEOUT && std::mem::take(&mut was_confirmed)
                     {
-                        tracing::warn!(%error, "this node is isolated");
+                        let last_call_error = last_call_error.as_ref().map(tracing::field::display);
+                        tracing::warn!(%error, last_call_error, "this node is isolated");
                     }
                     (confirmed_time.elapsed() / 32).clamp(MIN_RETRY_DELAY, POLL_INTERVAL)
                 }
@@ -341,8 +344,9 @@ impl RecordExchange {
                     biased;
                     Some((address, time, result)) = calls.next() => {
                         pending_addresses.remove(&address);
-                        if let Ok(reply) = result {
-                            self.handle_reply(address, time, reply);
+                        match result {
+                            Ok(reply) => self.handle_reply(address, time, reply),
+                            Err(error) => last_call_error = Some(error),
                         }
                     }
                     () = self.peer_start.notified() => deadline = start_time + MIN_RETRY_DELAY,

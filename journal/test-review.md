@@ -123,3 +123,15 @@ A model-run review of a4452cf6 to 2642d2d6, by a reviewer who did not write the 
 
 The other changed tests are as strict or stricter, and the deleted unit tests of change histories, reservations and clocks went with their mechanisms.
 The simulator's workloads are unchanged: they still excuse `ENOSPC` from `fsync` and `close`, so only `simulator::credits` checks there that an accepted write commits.
+
+### Later changes, up to d7444985
+
+The same reviewer read these. The gaps in the coverage of K40 and K41, the markers of K20 and K96, and `scripts/test` have been fixed since the section above.
+
+| Test | Verdict |
+|---|---|
+| `K236_changed_addresses_block_map_leader` | Accepts a regression: the cluster had to serve unaided, and now needs the new addresses in `seeds` |
+| `K276_extension_zeroes_refilled_page` | Accepts a regression: `fsync` may return `ESTALE` in any number of rounds. Lost bytes still fail |
+| `K3_two_former_hosts_undo_rename` | Its named stall skips the check of the rename |
+| `K75_exceeded_quota_fills_write_buffer` | Has a marker again |
+| `K124_old_plan_accepts_new_loss` | Keeps its assertions. Its new setup was not run without its fix |

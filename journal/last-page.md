@@ -101,3 +101,8 @@ Bases above 64 MiB and stalled writes went to the host's disk as cleartext. Both
 | Read a base from its old extents | The cleaner frees them |
 
 A read still writes that ciphertext. A mount could omit the copies while no other mount has a `Map` lease on the file, if a second holder recalled the first.
+
+## The error under load
+
+At load averages of 200 to 400, two of the three scenarios that extend a file beside stores each got `ESTALE` from `fsync` once, presumably after one of the timeouts above. No bytes were lost.
+All three now name that violation. A fix must replace those timeouts.

@@ -82,3 +82,16 @@ which makes the next recall likely; and accepting the write before its grant, wh
 
 The nodes' trace of 20 rounds of create, write, `fsync`, `close` and rename on one mount shows the same requests for each file as with a4452cf6: three lookups, and one creation, stripe grant, commit and rename.
 There was no `ExchangeLeases`, and no new `WaitForRecalls` in place of six. The `shared-file` benchmark with 512 ranks has not been run.
+
+## The main job
+
+`bench checkpoint --profile model-small --scale 256 --zones-per-drive 128 --checkpoints 5 --interval 8`, release builds on 32 cores, alternating, on two clusters that a4452cf6 had aged.
+d7444985 also has credits and the confirmation of nodes. Every byte was verified. Worst and median, in seconds:
+
+| Pair | `standard`, a4452cf6 | d7444985 | `shared-file`, a4452cf6 | d7444985 |
+|---|---|---|---|---|
+| 1 | 0.709, 0.615 | 0.673, 0.597 | 1.150, 1.073 | 1.265, 1.177 |
+| 2 | 0.597, 0.564 | 0.710, 0.620 | 1.116, 1.014 | 1.218, 1.107 |
+| 3 | 0.594, 0.567 | 0.704, 0.595 | 1.045, 0.948 | 1.072, 0.988 |
+
+`shared-file` is 4 to 10% slower in each pair; the cause is not established. In pairs 2 and 3, `standard` is not valid for either commit, because the cleaner was idle in too many intervals.

@@ -1,3 +1,4 @@
+# Possible violation: ^\w+: fsync returned ESTALE$
 """Beside an fstat and stores to the last page, a write beyond the end makes its mount commit zeros
 over another mount's bytes. With --control, an fstat returns before the write.
 """

@@ -17,6 +17,7 @@ from harness.files import Dataset, read_text, write_file
 from harness.libc import LIBC, MNT_DETACH, MNT_FORCE
 
 FIRST_GROUP_IDS = {"node": 61000, "mount": 62000}
+LOG_MARK_DIRECTORIES = "/run/shinglefs-log-marks", f"/dev/shm/shinglefs-log-marks-{os.geteuid()}*"
 START_TIME = time.monotonic()
 Column = collections.namedtuple("Column", "node drive zone state")
 
@@ -28,6 +29,14 @@ def log(*values):
 def list_mount_points():
     paths = [line.split()[1] for line in read_text("/proc/self/mounts").splitlines()]
     return [re.sub(r"\\([0-7]{3})", lambda match: chr(int(match[1], 8)), path) for path in paths]
+
+
+def has_runnable_thread(pid):
+    for path in glob.glob(f"/proc/{pid}/task/*/stat"):
+        with contextlib.suppress(OSError):
+            if read_text(path).rpartition(") ")[2].startswith(("R", "S")):
+                return True
+    return False
 
 
 class Cluster:
@@ -125,6 +134,13 @@ class Cluster:
     def read_log(self, name):
         return read_text(f"{self.directory}/logs/{name}.log")
 
+    def print_log_tails(self, line_count=8):
+        for path in sorted(glob.glob("*.log", root_dir=f"{self.directory}/logs")):
+            name = path.removesuffix(".log")
+            print(f"--- {name}, pid {self.get_pid(name)}")
+            for line in self.read_log(name).splitlines()[-line_count:]:
+                print(line[:300])
+
     def read_config(self, node):
         with open(self.get_config_path(node), "rb") as file:
             return tomllib.load(file)
@@ -134,7 +150,9 @@ class Cluster:
         self.kill_nodes(nodes)
         for node in nodes:
             cluster_id = int(self.read_config(node)["cluster"]["id"], 16)
-            os.unlink(f"/dev/shm/shinglefs-log-marks-{os.geteuid()}/{cluster_id:x}-{node}")
+            patterns = (f"{directory}/{cluster_id:x}-{node}" for directory in LOG_MARK_DIRECTORIES)
+            (path,) = (path for pattern in patterns for path in glob.glob(pattern))
+            os.unlink(path)
 
     def get_config_path(self, node):
         return f"{self.directory}/node-configs/node-{node}.toml"
@@ -178,6 +196,9 @@ class Cluster:
         if pid := self.get_pid(name):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
+            # The threads of a process keep running until the scheduler has run one for the signal.
+            if number == signal.SIGSTOP:
+                wait_until(lambda: not has_runnable_thread(pid), 10, 0.001)
 
     def stop_processes(self, names, number=signal.SIGTERM):
         """Send signal `number` to all processes, and wait for their exits."""

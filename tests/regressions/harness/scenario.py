@@ -80,8 +80,12 @@ def run_scenario(
     )
 
     def create_and_run():
-        create_cluster(cluster, flags, settings, racks, has_network_faults)
-        return scenario(cluster)
+        try:
+            create_cluster(cluster, flags, settings, racks, has_network_faults)
+            return scenario(cluster)
+        except RuntimeError:
+            cluster.print_log_tails()
+            raise
 
     # The child's exit may block on its open files, so it sends its exit status through a pipe.
     status_reader, status_writer = os.pipe()

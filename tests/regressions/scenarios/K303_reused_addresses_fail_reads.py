@@ -4,6 +4,7 @@ their drives, and fail with EIO at once instead of retrying for 15 s.
 With --control, the nodes restart with unused addresses.
 """
 
+import itertools
 import os
 import time
 
@@ -27,13 +28,29 @@ def list_read_errors(descriptor, offset, duration):
     return [error for error in errors if error[1] < READ_TIMEOUT_SECONDS]
 
 
+def choose_nodes(cluster):
+    """Return three distinct nodes without which each group keeps its majority.
+
+    The groups begin on disjoint nodes, and come to share some when a slow restart moves a voter.
+    """
+    status = cluster.get_status()
+    map_voters, shard_voters = status["cluster_map"]["voters"], status["shards"][0]["voters"]
+    log(f"map_voters={map_voters} shard_voters={shard_voters}")
+    return next(
+        list(nodes)
+        for nodes in itertools.product(
+            map_voters[::-1] + cluster.nodes, shard_voters[-2::-1], shard_voters[::-1]
+        )
+        if len(set(nodes)) == 3
+        and all(len(set(nodes) & set(voters)) <= 2 for voters in (map_voters, shard_voters))
+    )
+
+
 def check_cluster(cluster):
     write_file(path := f"{cluster.mounts[0]}/file", generate_bytes(0, SIZE_BYTES))
     descriptor = os.open(path, os.O_RDONLY | os.O_DIRECT)
     for index in range(ROUND_COUNT):
-        status = cluster.get_status()
-        # Each group keeps its majority.
-        nodes = status["cluster_map"]["voters"][-1:] + status["shards"][0]["voters"][-2:]
+        nodes = choose_nodes(cluster)
         addresses = [cluster.get_address(node) for node in nodes[1:] + nodes[:1]]
         cluster.stop_nodes(nodes)
         futures = []

@@ -26,7 +26,8 @@ The CPU time includes the cluster's processes.
 |---|---|---|
 | One scenario for each core instead of each second core | 15.5 to 7.8 minutes | Tried with 28 at once beside other work, on a host that stole 40% of the CPU. At a load average of 330, `status` did not answer in one scenario |
 | Two scenarios for every three cores | 15.5 to 11.8 minutes | Tried on that host. Two of the first 166 exceeded a timeout, while serial `fsync`s of a4452cf6 and of this commit both took 120 to 150 ms |
-| One for each second core, less the stolen share | None; slower on such a host | Done. CI does not yet meet its aim of 20 minutes |
+| One for each second core, less the stolen share | None; slower on such a host | The scenarios took 29 minutes and CI 50. Replaced |
+| One for every three cores, and more while half of the CPU time is idle | Scenarios that wait overlap, and those that compute do not | Done |
 | The slow scenarios first | Removes a tail of up to 6.6 minutes | Done, with seven others after each. The 28 heaviest at once gave six timeouts |
 | Share clusters between scenarios without faults | At most 1.7 s each: under 6% of the sum if all could share, or half a minute. Some fill the cluster, set quotas or read its counters, and a shared one would make results depend on their order | Not done |
 | Replace the remaining sleeps by conditions | The CPU time alone needs 6.1 minutes on 32 cores, so all sleeps together cost at most 1.7. Many wait out a timeout to show that nothing happens | Only in scenarios that are changed anyway |
@@ -35,6 +36,14 @@ The wrong guess was that starting 509 clusters dominates, and that the scenarios
 
 The end-to-end tests wait for the disk: beside compilers, 93 threads were blocked on it, and the tests of full clusters had not ended after 13 minutes. They now use tmpfs where it has the space.
 Two had failed in that run, `adding_draining_and_removing_nodes_…` and `light_writers_share_open_zones_…`. Their messages were lost when the run was stopped, and both passed on tmpfs.
+
+## Three failures of 532 on a loaded host
+
+| Scenario | Cause | Change |
+|---|---|---|
+| `K303_reused_addresses_fail_reads` | It took a voter of the map and two of the shard as three nodes. After voters had moved, two could be the same node, which then got another's address. Logs of four runs showed shared voters in 19 of 23 rounds | It chooses three distinct nodes, and the same ones as before while the groups are disjoint |
+| `recall_passes_waiting_readahead` | A read completed that should wait for a paused mount. Not reproduced in 12 runs. The probable cause: `kill` returns before the threads stop | The harness waits until they have stopped |
+| `K174_append_group_stalls` | The product: K174 | |
 
 ## The byte model
 

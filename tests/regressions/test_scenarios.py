@@ -1,8 +1,11 @@
 """Runs each script in scenarios/ as one test. docs/testing.md describes the markers."""
 
+import fcntl
+import os
 import re
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -11,6 +14,9 @@ from harness.scenario import EXIT_CORRECT, EXIT_SKIPPED, EXIT_VIOLATION, VIOLATI
 
 DIRECTORY = Path(__file__).parent
 SLOW_SCRIPT_SPACING = 8
+MIN_IDLE_FRACTION, IDLE_SAMPLE_SECONDS = 0.5, 0.5
+# A host that other programs keep busy still starts a scenario after this many samples.
+MAX_IDLE_SAMPLE_COUNT = 20
 MARKER = re.compile(r"# (?P<kind>Expected|Possible) violation: (?P<pattern>.+)\n")
 
 
@@ -24,6 +30,31 @@ def list_scripts():
     for index, script in enumerate(slow_scripts):
         ordered_scripts.insert(index * SLOW_SCRIPT_SPACING, script)
     return ordered_scripts
+
+
+def measure_idle_fraction():
+    """Time that a hypervisor steals is not idle."""
+
+    def read_ticks():
+        ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+        return ticks[3] + ticks[4], sum(ticks)
+
+    idle_before, total_before = read_ticks()
+    time.sleep(IDLE_SAMPLE_SECONDS)
+    idle_after, total_after = read_ticks()
+    return (idle_after - idle_before) / (total_after - total_before)
+
+
+def wait_for_idle_cores():
+    """Admit one scenario at a time. A third of the workers, and at least four, never wait."""
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    if worker_index < max(4, int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 0)) // 3):
+        return
+    with open(__file__) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        for _ in range(MAX_IDLE_SAMPLE_COUNT):
+            if measure_idle_fraction() >= MIN_IDLE_FRACTION:
+                return
 
 
 def judge_result(source, exit_status, output):
@@ -40,6 +71,7 @@ def judge_result(source, exit_status, output):
 
 @pytest.mark.parametrize("script", list_scripts(), ids=lambda script: script.stem)
 def test_scenario(script, tmp_path):
+    wait_for_idle_cores()
     # A pipe would stay open as long as any descendant of the script exists.
     with (tmp_path / "output").open("w+", errors="replace") as file:
         exit_status = subprocess.call([sys.executable, "-u", script], stdout=file, stderr=file)

@@ -13,7 +13,7 @@ use shinglefs_node::{Node, NodeDrive, NodeOptions};
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::{Address, ClusterId, NodeId, Role};
 use shinglefs_replication::{MarkBuffer, ReplicaHost};
-use shinglefs_rpc::{MemoryNetwork, RpcClient};
+use shinglefs_rpc::{Link, MemoryNetwork, RpcClient};
 use shinglefs_zone::{DeviceGeometry, Emulator, TimingModel};
 use tokio::task::JoinHandle;
 use tracing::Level;
@@ -43,6 +43,13 @@ pub struct ClusterOptions {
     pub max_drive_latency_ms: u64,
     /// The service times of data drives, in addition to their random latency.
     pub data_drive_timing: Option<TimingModel>,
+    pub metadata_drive_timing: Option<TimingModel>,
+    /// Limits the payloads that each process sends and receives.
+    pub link_bytes_per_second: Option<f64>,
+    /// See [`Process::max_timer_delay_ms`].
+    pub max_timer_delay_ms: u64,
+    /// Whether a second copy of all blocks is kept, which [`Auditor::audit_segments`] needs.
+    pub is_audited: bool,
     /// After this long, the columns and the voters of a silent node are replaced.
     pub lost_timeout: Duration,
     /// Replaces the default bandwidth of rebuilds that are not urgent.
@@ -77,6 +84,10 @@ impl Default for ClusterOptions {
             max_network_latency_ms: 1,
             max_drive_latency_ms: 2,
             data_drive_timing: None,
+            metadata_drive_timing: None,
+            link_bytes_per_second: None,
+            max_timer_delay_ms: 8,
+            is_audited: true,
             lost_timeout: Duration::from_secs(600),
             repair_bytes_per_second: None,
             read_cache_bytes: None,
@@ -151,6 +162,7 @@ impl Cluster {
             network,
             observer,
         };
+        cluster.history.lock().are_blocks_discarded = !cluster.options.is_audited;
         for index in 0..cluster.options.node_count {
             cluster.add_host(format!("node-{index}"), Role::Node);
             let drive_indexes = 0..=cluster.options.data_drives_per_node;
@@ -233,15 +245,15 @@ impl Cluster {
     /// Returns a blank drive for `Host::drives[drive_index]` of a node.
     pub fn create_drive(&self, node_index: usize, drive_index: usize) -> Arc<SimulatedDrive> {
         let options = &self.options;
-        let geometry = if drive_index == 0 {
-            options.metadata_geometry
+        let (geometry, timing) = if drive_index == 0 {
+            (options.metadata_geometry, options.metadata_drive_timing)
         } else {
-            options.data_geometry
+            (options.data_geometry, options.data_drive_timing)
         };
         let environment = Environment::new(self.environment.generate_u64(), || UNIX_EPOCH);
         SimulatedDrive::new(
             geometry,
-            options.data_drive_timing.filter(|_| drive_index > 0),
+            timing,
             (node_index, drive_index),
             options.max_drive_latency_ms,
             environment,
@@ -256,12 +268,14 @@ impl Cluster {
         (host.process, host.client) = (None, None);
         self.network.reset_connections(&host.name);
         self.network.heal_host(&host.name);
-        let process = Process::new(
+        let mut process = Process::new(
             host.name.clone(),
             self.environment.generate_u64(),
             observer.clone(),
         );
+        process.max_timer_delay_ms = self.options.max_timer_delay_ms;
         let network = Arc::new(ProcessNetwork {
+            link: (self.options.link_bytes_per_second).map_or_else(Link::default, Link::new),
             host: self.network.create_host(&host.name, host.role),
             network_runtime: self.network_process.handle().clone(),
             process: process.state.clone(),

@@ -9,6 +9,8 @@ pub mod crash_points;
 pub mod files;
 mod injector;
 mod liveness;
+pub mod main_job;
+mod node_faults;
 mod platform;
 mod profile;
 mod replica_digests;
@@ -18,6 +20,7 @@ mod workload;
 
 pub use cluster::{Cluster, ClusterOptions, Host};
 pub use liveness::run_liveness_seed;
+pub use node_faults::{NodeFault, NodeFaultKind};
 pub use platform::drive::SimulatedDrive;
 pub use platform::observer::CrashTrigger;
 pub use run::{Outcome, run_seed};

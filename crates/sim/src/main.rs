@@ -1,4 +1,4 @@
-//! Runs a range of seeds in parallel, or replays one.
+//! Runs a range of seeds in parallel, replays one, or times the main job.
 //!
 //! Each seed of a range runs in a child process, because a release build aborts on a panic.
 
@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use futures::{StreamExt, stream};
+use shinglefs_sim::main_job::{FaultOptions, MainJobOptions, run_main_job};
 use shinglefs_sim::{Outcome, run_liveness_seed, run_seed};
 use tokio::process::Command;
 use tracing::Level;
@@ -19,7 +20,10 @@ const SEED_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Simulates a shinglefs cluster under faults, and checks its promises.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 struct Arguments {
+    #[command(subcommand)]
+    benchmark: Option<Benchmark>,
     /// Runs the seeds from A up to but excluding B, and prints the failures and the coverage.
     #[arg(long, value_name = "A..B", value_parser = parse_range, required_unless_present = "seed")]
     seeds: Option<Range<u64>>,
@@ -38,6 +42,17 @@ struct Arguments {
     /// Checks instead that no call fails or stalls while nodes are slow or flap.
     #[arg(long)]
     liveness: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Benchmark {
+    /// Times checkpoints in virtual time, beside readers and churn, and under faults.
+    MainJob {
+        #[command(flatten)]
+        options: MainJobOptions,
+        #[command(flatten)]
+        faults: FaultOptions,
+    },
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
@@ -122,6 +137,10 @@ async fn run_range(seeds: Range<u64>, job_count: usize, arguments: &Arguments) -
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    if let Some(Benchmark::MainJob { options, faults }) = arguments.benchmark {
+        run_main_job(options, &faults);
+        return ExitCode::SUCCESS;
+    }
     if let Some(seeds) = arguments.seeds.clone() {
         let job_count = arguments.jobs.or(std::thread::available_parallelism().ok());
         return run_range(seeds, job_count.map_or(1, NonZero::get), &arguments);

@@ -54,11 +54,6 @@ impl Profile {
         let data_drives_per_node = generator.random_range(1..=2);
         let is_filling = zone_size_bytes < 256 << 10 && generator.random_bool(0.15);
         let cluster = ClusterOptions {
-            data_drive_timing: None,
-            repair_bytes_per_second: None,
-            scrub_period: None,
-            adjust_node_options: |_| {},
-            read_cache_bytes: None,
             node_count: choose_value(generator, &[5, 7, 10, 10, 11, 12, 12]),
             data_drives_per_node,
             client_count: generator.random_range(2..=3),
@@ -81,7 +76,7 @@ impl Profile {
                 write_buffer_bytes: choose_value(generator, &[64 << 10, 1 << 20, 16 << 20]),
                 read_buffer_bytes: choose_value(generator, &[64 << 10, 4 << 20]),
             },
-            log_level: None,
+            ..ClusterOptions::default()
         };
         Self {
             cluster,

@@ -27,6 +27,11 @@ use crate::{CertificateSerial, Connection, Handshake, Listener, Network, Peer};
 
 /// Connecting takes at least this long, so that a retry loop lets paused time advance.
 const CONNECT_DELAY: Duration = Duration::from_millis(1);
+/// TCP's first timeouts for a data packet and for a packet of its handshake. They double after each loss.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
+const PACKET_BYTES: usize = 9000;
 const LISTEN_BACKLOG: usize = 4096;
 
 type HostName = Arc<str>;
@@ -63,6 +68,8 @@ struct LatencyModel {
     range: RangeInclusive<Duration>,
     generator: ChaCha8Rng,
     host_delays: BTreeMap<HostName, Duration>,
+    /// The probability that a packet from or to each host is lost.
+    host_losses: BTreeMap<HostName, f64>,
     /// The rate of each limited host, and until when its uplink and its downlink are busy.
     host_rates: BTreeMap<HostName, (NonZeroU32, [Option<Instant>; 2])>,
 }
@@ -83,6 +90,30 @@ impl LatencyModel {
             }
         }
         time
+    }
+
+    /// Returns the time until `packet_count` packets have arrived, if each lost one is sent again
+    /// after `first_timeout`. That is pessimistic, since TCP often learns of a loss from later packets.
+    fn generate_loss_delay(
+        &mut self,
+        direction: &Direction,
+        packet_count: usize,
+        first_timeout: Duration,
+    ) -> Duration {
+        let losses = (self.host_losses.iter())
+            .filter(|(host, _)| direction.0 != direction.1 && involves_host(direction, host));
+        let arrival_probability: f64 = losses.map(|(_, loss)| 1.0 - loss).product();
+        let (mut delay, mut timeout, mut lost_count) =
+            (Duration::ZERO, first_timeout, packet_count);
+        while arrival_probability < 1.0 && timeout < MAX_RETRANSMISSION_TIMEOUT {
+            let is_lost = |_: &usize| !self.generator.random_bool(arrival_probability);
+            lost_count = (0..lost_count).filter(is_lost).count();
+            if lost_count == 0 {
+                break;
+            }
+            (delay, timeout) = (delay + timeout, 2 * timeout);
+        }
+        delay
     }
 
     fn generate_latency(&mut self, sender: &str) -> Duration {
@@ -139,6 +170,7 @@ impl MemoryNetwork {
             range: Duration::ZERO..=Duration::ZERO,
             generator: ChaCha8Rng::seed_from_u64(seed),
             host_delays: BTreeMap::new(),
+            host_losses: BTreeMap::new(),
             host_rates: BTreeMap::new(),
         };
         Self {
@@ -170,6 +202,12 @@ impl MemoryNetwork {
     /// Adds `delay` to the latency of each later write of `host`.
     pub fn set_host_delay(&self, host: &str, delay: Duration) {
         self.latency.lock().host_delays.insert(host.into(), delay);
+    }
+
+    /// Loses each later packet from or to `host` with `probability`, which delays its connection.
+    pub fn set_host_loss(&self, host: &str, probability: f64) {
+        assert!((0.0..=1.0).contains(&probability), "{probability}");
+        (self.latency.lock().host_losses).insert(host.into(), probability);
     }
 
     /// Limits each direction of the link of `host`, which its connections share equally.
@@ -268,6 +306,20 @@ pub struct MemoryHost {
 }
 
 impl MemoryHost {
+    /// Returns the time that lost packets add to the handshakes of TCP and TLS with `address`.
+    fn generate_handshake_delay(&self, address: &str) -> Duration {
+        let Some(server) = (self.network.state.lock().endpoints.get(address))
+            .map(|endpoint| endpoint.host.clone())
+        else {
+            return Duration::ZERO;
+        };
+        let (mut latency, direction) = (self.network.latency.lock(), (self.name.clone(), server));
+        [HANDSHAKE_TIMEOUT, RETRANSMISSION_TIMEOUT]
+            .map(|timeout| latency.generate_loss_delay(&direction, 2, timeout))
+            .into_iter()
+            .sum()
+    }
+
     /// Returns `None` while a partition separates this host from `address`.
     fn try_connect(&self, address: &str) -> io::Result<Option<Connection>> {
         let mut state = self.network.state.lock();
@@ -316,7 +368,8 @@ impl MemoryHost {
 impl Network for MemoryHost {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
         let latency = self.network.latency.lock().generate_latency(&self.name);
-        tokio::time::sleep(CONNECT_DELAY + 2 * latency).await;
+        tokio::time::sleep(CONNECT_DELAY + 2 * latency + self.generate_handshake_delay(address))
+            .await;
         loop {
             let partitions_changed = self.network.partitions_changed.notified();
             if let Some(connection) = self.try_connect(address)? {

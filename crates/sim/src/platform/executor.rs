@@ -16,9 +16,6 @@ use tokio::runtime::{Builder, Handle, RngSeed, Runtime, UnhandledPanic};
 
 use super::observer::Observer;
 
-/// An idle process is stepped only this often, so its timers fire up to this late.
-const MAX_TIMER_DELAY_MS: u64 = 8;
-
 /// The state of a process that its network and drive handles share.
 pub struct ProcessState {
     pub name: String,
@@ -45,6 +42,8 @@ impl ProcessState {
 pub struct Process {
     pub state: Arc<ProcessState>,
     pub is_paused: bool,
+    /// While idle, the process is stepped only this often, so its timers fire up to this late.
+    pub max_timer_delay_ms: u64,
     runtime: Option<Runtime>,
     clock_ms: u64,
 }
@@ -67,6 +66,7 @@ impl Process {
                 dropped_streams: Mutex::default(),
             }),
             is_paused: false,
+            max_timer_delay_ms: 1,
             runtime: Some(runtime),
         }
     }
@@ -85,7 +85,7 @@ impl Process {
             return;
         }
         let metrics = self.runtime().metrics();
-        if self.state.observer.get_time_ms() - self.clock_ms >= MAX_TIMER_DELAY_MS
+        if self.state.observer.get_time_ms() - self.clock_ms >= self.max_timer_delay_ms
             || metrics.global_queue_depth() + metrics.worker_local_queue_depth(0) > 0
         {
             self.run_step();

@@ -12,7 +12,7 @@ use std::task::{Context, Poll};
 use async_trait::async_trait;
 use futures::FutureExt;
 use shinglefs_protocol::Address;
-use shinglefs_rpc::{Connection, Handshake, Listener, MemoryHost, Network, Stream};
+use shinglefs_rpc::{Connection, Handshake, Link, Listener, MemoryHost, Network, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::runtime::Handle;
 
@@ -21,6 +21,7 @@ use super::executor::ProcessState;
 #[derive(Clone)]
 pub struct ProcessNetwork {
     pub host: Arc<MemoryHost>,
+    pub link: Link,
     pub network_runtime: Handle,
     pub process: Arc<ProcessState>,
 }
@@ -34,6 +35,7 @@ impl ProcessNetwork {
         };
         Connection {
             stream: Box::new(stream),
+            link: self.link.clone(),
             ..connection
         }
     }

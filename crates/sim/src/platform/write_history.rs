@@ -26,12 +26,17 @@ pub struct WrittenColumn {
 #[derive(Default)]
 pub struct WriteHistory {
     pub columns: BTreeMap<ColumnLocation, WrittenColumn>,
+    /// Whether [`WrittenColumn::blocks`] stays empty.
+    pub are_blocks_discarded: bool,
     /// The indexes of the nodes on whose metadata drive a fault has hit the second label.
     pub damaged_label_nodes: BTreeSet<usize>,
 }
 
 impl WriteHistory {
     pub(super) fn append_blocks(&mut self, location: ColumnLocation, data: &[u8]) {
+        if self.are_blocks_discarded {
+            return;
+        }
         let written = self
             .columns
             .get_mut(&location)

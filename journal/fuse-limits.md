@@ -10,8 +10,8 @@ Each proof in [bugs/](bugs/) was checked against that rule. The named functions 
 | Id | Verdict | Evidence | Why no refusal |
 |---|---|---|---|
 | [K1](bugs/K1-rwf-append-overwrites.md) | Limit, for an append over zeros or after its own truncation | `fuse_write_flags` adds only the flags for synchronous writes, so an unknown `RWF_APPEND` is a `pwrite` at the kernel's size | Other such writes get `EINTR`. These two are how ranks write and rewrite one file |
-| K1 | Fixed, for an append that is still buffered. One race is open, from reading | Another mount's append recalls its lease. The mount does not keep that lease from `check_range` to the write | |
-| [K4](bugs/K4-append-is-split.md) | Open. The proposal was wrong | No request ends a call, but the inode's lock spans it, and the mount can wait for that lock. See below | A large append is ordinary |
+| K1 | Fixed, for an append that is still buffered or being checked | Another mount's append recalls its lease, which lasts from `check_range` to the write | |
+| [K4](bugs/K4-append-is-split.md) | Fixed. The proposal was wrong. A limit on a detached mount | No request ends a call, but the inode's lock spans it, and a mount with a path to its file can wait for that lock | Any append of 256 bytes can be a part |
 | [K6](bugs/K6-stale-parent-directory.md) | Limit | `getcwd` calls `prepend_path` under the RCU lock, and no operation of the filesystem | No request |
 | [K42](bugs/K42-read-after-dropped-writes.md) | Limit | `fuse_getattr` passes no file. The answer is the committed size, and the writer's `write`, `fsync` and `close` fail | It would fail every reader's `fstat`, and the permission check of each new `open` |
 | [K43](bugs/K43-failed-asynchronous-write-truncates.md) | Limit | `fuse_do_truncate` sets `ATTR_SIZE` and `ATTR_FILE`. `ftruncate` adds the times, but `update_mtime` drops them, so both requests are equal | Handles that are known to be direct get `ESTALE`. On the others, it would fail `ftruncate(0)` of a new file that another host has written (K13) |
@@ -23,7 +23,7 @@ Each proof in [bugs/](bugs/) was checked against that rule. The named functions 
 | [K98](bugs/K98-calls-that-do-not-wait.md) | Limit | Only virtiofs sets `sync_fs`. The offset after an append is the kernel's size plus the reply's length | No request, or that of every append |
 | [K105](bugs/K105-lookup-during-directory-rename.md) | Limit, and a clean error | `getcwd` tests `d_unlinked` | It is one, and changes nothing |
 | [K112](bugs/K112-remount-uncovers-local-directory.md) | Limit | Without root, nothing can mount over or move a mount. The calls in between go to the local filesystem | A mode cannot close the directory, because `fusermount3` requires write access to it |
-| [K174](bugs/K174-append-group-stalls.md) | A stall. The split after its timeout is open, as K4 | The fill holds the page that the record's next part needs | |
+| [K174](bugs/K174-append-group-stalls.md) | Fixed, as K4 | No call waits for a record's next part | |
 | [K183](bugs/K183-root-without-capabilities.md) | Limit | `vfs_listxattr` checks no capability, and the request has none. Values stay hidden | Root's backups would fail, or silently lack those attributes |
 | [K194](bugs/K194-moved-directory-gives-estale.md) | Limit, and a clean error. Its second `flock` is K404 | `__d_unalias` returns `ESTALE` if a `trylock` fails, and tells the mount nothing | It is one, and changes nothing |
 | [K279](bugs/K279-setxattr-on-removed-directory-is-stale.md) | Fixed for descriptors; refused otherwise | `OPENDIR` takes a handle on the shard | |
@@ -32,10 +32,6 @@ Each proof in [bugs/](bugs/) was checked against that rule. The named functions 
 
 ## What would close the open ones
 
-Neither was built.
-
-- **K4 and K174.** An append whose end is unknown takes an exclusive lease from the file's size on, instead of the shared one for appends. Its recall waits for the inode's lock. Parts may then commit separately, which removes the limit of 64 MiB, the objection of `O_DSYNC`, and the groups with their timeout.
-  Any request of 256 bytes or more can be a part, so unknown appenders on several mounts would pay a commit for each alternation.
 - **K63.** A detached mount lowers the size by a `statx` of the reader's descriptor in `/proc`. Only unknown readers would remain.
 
 ## Not tried

@@ -59,7 +59,7 @@ The kernel's invalidation locks each page, and writes back a dirty one. A protot
 | A cached `WRITE` waits with its last page locked, if that page is unreadable | The request does not show that. The recall races the invalidation with a write-back, which skips clean pages | `recall_passes_waiting_cached_writes` |
 | A write-back waits for an earlier local write, which waits for a lease | A write joins that order only once it has its lease | The same |
 | Two truncations suspend the write-backs that the other one waits for | After 1 s, a truncating mount releases the range that the other truncation removes. Stores there that end up inside the file fail with `ESTALE` | `truncations_beside_stores_do_not_deadlock` |
-| The first part of an appended record commits only with the second, which needs the recalled lease | The second part is admitted despite the recall | |
+| The recall of a [`Record` lease](bugs/K4-append-is-split.md) waits for the rest of a call, whose next lease would wait behind the recalling request | The holder's requests overtake waiting ones | `remote_append_follows_whole_record` |
 | Two expired mounts each reclaim a part of what the other needs | One request takes the hull of all ranges | |
 
 ## Costs

@@ -22,18 +22,20 @@ Those alone made an append of an overwrite whose thread went on to append the sa
 The request of an unknown caller is that of a `pwrite` at the kernel's size. If another mount has committed bytes other than zeros in its range, the mount raises that size and returns `EINTR`.
 The offset of a repetition is right for both kinds. Python repeats the call by itself; C's `stdio` reports the error.
 
+The write holds its range lease from that check until it is buffered, and another mount's append recalls that lease. The first version released it in between, and lost 16 of 329 records in 10 s.
+The wait for earlier requests of the call stays outside the lease, because they may need one.
+
 ## Failed attempts
 
 Failing every ambiguous write at its commit failed ordinary concurrent rewrites; see [unknown-calls.md](../unknown-calls.md).
 
-## Why it stays open
+## What remains a limit of FUSE
 
 `generic_write_checks` replaces an append's offset by the kernel's size, and `fuse_write_flags` omits `IOCB_APPEND` (Linux 6.12.124). No reply makes the kernel repeat a call.
-So in three cases an unknown `RWF_APPEND` sends the same requests as a common use that must succeed at that offset:
+So in two cases an unknown `RWF_APPEND` sends the same requests as a common use that must succeed at that offset:
 
 | The append | The common use |
 |---|---|
-| Is still buffered when another mount appends | Overlapping writes, such as `cp` on two hosts to one new name |
 | Follows its mount's truncation of the open file | Ranks that all rewrite one file with `O_TRUNC` |
 | Meets a hole or zeros | Rank 0 writes its range after rank 1 has written, or stored to the same page |
 
@@ -48,4 +50,4 @@ plain overwrite at exactly the old size gets the `EINTR` too.
 
 ## Tests
 
-The `K1` scenarios, of which `buffered_rwf_append_of_unknown_caller_is_replaced` is expected to fail.
+The `K1` scenarios.

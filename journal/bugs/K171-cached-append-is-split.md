@@ -16,6 +16,8 @@ Since [K45](K45-read-into-mapping-is-lost.md), such a descriptor uses the page c
 
 An append that lies in one page and ends with it opens a group, whose chunks commit together. The group ends with the next write, when the mount gets the inode's lock or sees the kernel's size at that end, or after 3 s.
 
+The [`Record` lease](K4-append-is-split.md) has since replaced the groups.
+
 ## Cost
 
 Two or more calls of the mount on its own file for each such request.

@@ -18,7 +18,7 @@ A commit may end beside mapped pages, also inside a group.
 
 ## Cost
 
-Another mount's append can split such a record, as in [K174](K174-append-group-stalls.md).
+Another mount's append could split such a record, until the [`Record` lease](K4-append-is-split.md) replaced the groups.
 
 ## Tests
 

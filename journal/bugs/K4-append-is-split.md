@@ -16,17 +16,29 @@ The kernel sends such a call as several requests, with no total length, and each
 
 The first request copies the whole record from its caller's memory and buffers it as one chunk. The later requests are compared with that copy and skipped. For `io_submit`, the mount [finds the control block](K1-rwf-append-overwrites.md), unless two different records of one call begin with the request's bytes.
 
-## Why it stays open
+That needs a known caller, and the record in the mount's memory. Every other append that may have a further request takes a `Record` lease, which excludes other mounts' changes of the file's end.
+No request [marks the end of a call](../fuse-contract.md#two-limits-that-the-protocol-cannot-remove), so a recall of that lease waits until the mount has had the inode's lock. The parts commit as they come.
 
-An unknown caller's requests [do not reveal the end of a call](../fuse-contract.md#two-limits-that-the-protocol-cannot-remove). The mount could hold each commit until it has had the inode's lock, but not with `O_DSYNC`:
-`fuse_direct_write_iter` sends no `FSYNC`, so each request may be the last and must commit before its reply.
+| Option | Result |
+|---|---|
+| Hold each commit until the mount has had the inode's lock | Impossible with `O_DSYNC`, whose every request must commit before its reply. It also needs 2 GiB of memory, and [deadlocks with fills](K174-append-group-stalls.md) |
+| A `Write` lease from the known size on | The size may be outdated. Its recall defers the fills that the rest of the call waits for |
+| An exclusive mode that implies `Append` | Other mounts' fills would wait for the call. Two calls whose buffers are mappings of each other's file would deadlock |
+| A separate mode that is shared with `Map` | Chosen. Its holder overtakes the waiting requests, since the inode's lock may be held by a call that needs another lease |
 
-A record commits at once only if all of it is in the mount's memory, and a call can have 2 GiB. So those above 64 MiB are split too.
+## What remains
+
+A mount that dies, or is cut off for 30 s, between the commits of two parts leaves the first part in the file, and its lease must end for others to proceed. If it returns, its remaining parts follow their appends.
+Dropping those instead was rejected: the mount cannot tell them from the whole records of a logger, which would lose acknowledged lines.
+
+A detached mount has no path by which to take the inode's lock. It releases the lease 200 ms after a recall.
 
 ## Cost
 
-One more copy and comparison of such a record.
+One more copy and comparison of a known caller's long record.
+
+A direct request of 256 bytes can be a part, and so can any cached one. Unknown callers that append such records on several mounts therefore take turns of at least 10 ms, and each turn costs a commit and three round trips.
 
 ## Tests
 
-The `K4` scenarios, of which `append_of_unknown_caller_is_split` is expected to fail, and those of K1 for each kind of descriptor.
+The `K4` scenarios and `appended_records` in the simulator, and those of K1 for each kind of descriptor.

@@ -32,7 +32,9 @@ pub use namespace::directory::Directory;
 pub use read::{Fingerprint, SeekTarget};
 pub use shinglefs_session::OpenHandle;
 pub use space::SpaceStatistics;
-pub use write::{ErrorReport, LockRequirement, PageInvalidator, RangeLease, WritePosition};
+pub use write::{
+    ErrorReport, LockRequirement, PageInvalidator, RangeLease, RecordLease, WritePosition,
+};
 
 use mmap::PageStore;
 use namespace::directory_scans::DirectoryScans;

@@ -29,15 +29,32 @@ pub enum LeaseMode {
     /// Permits buffered appends. Sessions share it. Its range is [`WHOLE_FILE`], but it excludes other
     /// modes only from the committed size on.
     Append,
+    /// Keeps other sessions from changing the file's end between the parts of an appended record. It permits
+    /// no change by itself. Its range is that of `Append`, and it excludes all modes but `Map`.
+    Record,
 }
 
 impl LeaseMode {
-    pub const ALL: [Self; 3] = [Self::Write, Self::Map, Self::Append];
+    pub const ALL: [Self; 4] = [Self::Write, Self::Map, Self::Append, Self::Record];
+
+    /// Whether it covers the file from the committed size on, instead of a fixed range.
+    pub fn is_at_end(self) -> bool {
+        matches!(self, Self::Append | Self::Record)
+    }
+
+    /// Whether two sessions cannot have the same byte in these modes.
+    pub fn conflicts_with(self, other: Self) -> bool {
+        use LeaseMode::{Append, Map, Record};
+        !matches!(
+            (self, other),
+            (Map, Map | Record) | (Record, Map) | (Append, Append)
+        )
+    }
 }
 
 /// One value for each [`LeaseMode`].
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct ByMode<T>([T; 3]);
+pub struct ByMode<T>([T; LeaseMode::ALL.len()]);
 
 impl<T> std::ops::Index<LeaseMode> for ByMode<T> {
     type Output = T;

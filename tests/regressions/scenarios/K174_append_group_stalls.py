@@ -1,5 +1,5 @@
 """Beside another mount's appends, the cached appends and reads of unknown callers must not stall
-until an append group times out after 3 s, and no record may be split.
+for 3 s, and no record may be split.
 
 With --control, the mount shares the callers' pid namespace.
 """

@@ -1,6 +1,5 @@
-# Possible violation: ^[1-9]\d* calls stalled, and \d+ lines are parts of records$
-"""While no other mount appends, a fill of the page with a record's first part waits for its append
-group. The unknown caller that appends waits for that page, until the group times out after 3 s.
+"""While no other mount appends, a fill of the page with a record's first part must not wait for the
+second part, because the unknown caller that appends waits for that page.
 
 With --control, the mount shares the callers' pid namespace.
 """

@@ -1,7 +1,6 @@
-# Possible violation: ^\d+ calls stalled$
 """Three callers outside the mount's pid namespace append records that end at a page boundary,
 through O_RDWR descriptors with O_APPEND added by `fcntl`. Beside another mount's appends, SEEK_END
-takes 3 s.
+must not take 3 s.
 
 With --control, the mount shares the callers' pid namespace.
 """

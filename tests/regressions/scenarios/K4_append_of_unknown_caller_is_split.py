@@ -1,4 +1,3 @@
-# Possible violation: ^\d+ of \d+ records are whole$
 """On a mount in its own pid namespace, another mount's appends split a writev of 300 buffers."""
 
 import os

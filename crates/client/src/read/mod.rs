@@ -93,7 +93,7 @@ impl File {
                 return overlay_stores(buffers, offset, &sample.refused_parts);
             }
         }
-        self.wait_for_range_commits(&range).await?;
+        inode.wait_for_commits().await?;
         let parts = inode.buffer.list_uncommitted_parts(&range);
         self.check_range(&range)?;
         overlay_stores(read_committed(0, &[]).await?, offset, &parts)
@@ -217,7 +217,7 @@ impl OpenInode {
         }
     }
 
-    pub(crate) async fn fetch_page(&self, offset: u64) -> Result<Arc<Page>> {
+    async fn fetch_page(&self, offset: u64) -> Result<Arc<Page>> {
         let commit_count = self.buffer.get_commit_count();
         let request = GetExtents {
             inode: self.id,

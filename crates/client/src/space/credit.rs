@@ -153,10 +153,8 @@ impl OpenInode {
     }
 
     /// Commits the buffered writes, which were charged in full although they may replace other bytes, or
-    /// be replaced by the waiting write. An open group of appends would wait for this write.
+    /// be replaced by the waiting write.
     async fn commit_charged_writes(&self) {
-        if !self.buffer.has_open_append_group() {
-            self.buffer.wait_for_commits().await;
-        }
+        self.buffer.wait_for_commits().await;
     }
 }

@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -20,7 +19,6 @@ use crate::cache::pages::round_to_pages;
 use crate::cache::size::{POLL_INTERVAL, SIZE_CHANGE_TIMEOUT};
 use crate::context::callers::Caller;
 use crate::convert::RequestResult;
-use crate::kernel::loopback::LoopbackFile;
 use crate::requests::open_file::OpenFile;
 use crate::requests::pending::PendingRequests;
 
@@ -30,8 +28,6 @@ const MAX_REQUEST_COUNT: usize = 256;
 pub const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A write-back by invalidation can wait for that page too.
 const WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
-/// Bounds the wait for the next request of a call.
-const CONTINUATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The requests on one file that may have overtaken a cached write.
 #[derive(Default)]
@@ -130,24 +126,6 @@ impl RacingRequests {
     }
 }
 
-/// Waits until the append in progress has ended. The next holder of the inode's lock may wait for its
-/// commit, but the kernel's size shows an end at `end_offset` too, unless the mount may have set that size.
-async fn wait_for_append(open: &OpenFile, end_offset: u64) {
-    let Some(file) = LoopbackFile::find(&open.cache).await else {
-        return tokio::time::sleep(LOCKED_PAGE_TIMEOUT).await;
-    };
-    let (mut lock_wait, mut interval) =
-        (pin!(file.wait_for_inode_lock()), Duration::from_millis(1));
-    while tokio::time::timeout(interval, &mut lock_wait)
-        .await
-        .is_err()
-        && (file.get_size().await.ok() != Some(end_offset)
-            || open.file.get_cached_attributes().size_bytes >= end_offset)
-    {
-        interval *= 2;
-    }
-}
-
 /// A cached write that has begun as a change in the client.
 pub struct CachedWrite<'a> {
     open: &'a Arc<OpenFile>,
@@ -206,23 +184,6 @@ impl<'a> CachedWrite<'a> {
             cache.client.mark_padding(cache.inode, self.range.clone());
         }
         self.open.retire_page_bases();
-    }
-
-    /// Call it before an unknown caller's append is buffered. The kernel ends a request after a first page
-    /// that it has not read, so such a request commits with the next one, or once its call has ended.
-    ///
-    /// Returns whether this is one.
-    pub fn begin_append_group(&self) -> bool {
-        let Range { start, end } = self.range;
-        if start.next_multiple_of(rustix::param::page_size() as u64) != end {
-            return false;
-        }
-        let (open, group) = (self.open.clone(), self.open.file.begin_append_group());
-        tokio::spawn(async move {
-            let _ = tokio::time::timeout(CONTINUATION_TIMEOUT, wait_for_append(&open, end)).await;
-            open.file.end_append_group(Some(group));
-        });
-        true
     }
 
     /// Call it once reads return the new bytes.

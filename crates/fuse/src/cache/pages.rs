@@ -23,6 +23,7 @@ use crate::context::write_leases::Openers;
 use crate::convert::RequestResult;
 use crate::kernel::loopback::LoopbackFile;
 use crate::kernel::notify::{Kernel, run_kernel_call};
+use crate::requests::write::open_record::OpenRecord;
 
 pub use shinglefs_protocol::range_lease::WHOLE_FILE;
 
@@ -41,6 +42,7 @@ pub struct PageCache {
     pub size_changes: LazyLock<Box<SizeChanges>>,
     pub racing_requests: LazyLock<Arc<RacingRequests>>,
     pub openers: Openers,
+    pub open_record: OpenRecord,
     /// Whether a truncation or `fallocate` has had an unknown outcome, for which the kernel drops no pages.
     has_abandoned_change: AtomicBool,
     /// An open or a lock must not return while another still drops the outdated pages.
@@ -92,6 +94,7 @@ impl PageCache {
             size_changes: LazyLock::default(),
             racing_requests: LazyLock::default(),
             openers: Openers::default(),
+            open_record: OpenRecord::default(),
             has_abandoned_change: AtomicBool::new(false),
             revalidation_lock: Default::default(),
         }

@@ -178,7 +178,6 @@ impl PageCache {
             return (None, inode_lock);
         }
         self.state.lock().unapplied_reply = None;
-        self.client.end_append_group(self.inode);
         (lock, InodeLock::Held)
     }
 

@@ -12,7 +12,7 @@ use crate::mount::capabilities::REQUEST_PAGE_COUNT;
 
 const RWF_APPEND: u64 = 0x10;
 const RWF_NOAPPEND: u64 = 0x20;
-/// The longest append that stays whole.
+/// The longest append that commits at once.
 pub const MAX_RECORD_BYTES: usize = 64 << 20;
 /// The kernel transfers less than this in one call.
 const MAX_CALL_BYTES: usize = 1 << 31;
@@ -181,6 +181,11 @@ impl WholeAppends {
             .lock()
             .as_ref()
             .is_some_and(|remainder| remainder.data.is_some())
+    }
+
+    /// Whether the latest append has further requests, which are buffered separately.
+    pub fn has_unbuffered_remainder(&self) -> bool {
+        (self.0.lock().as_ref()).is_some_and(|remainder| remainder.data.is_none())
     }
 
     /// Whether the latest append of `caller` has a further request at `offset`.

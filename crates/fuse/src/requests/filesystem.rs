@@ -124,11 +124,6 @@ impl FuseFilesystem {
         (self.get_services().kernel.loopback.find_call(request)).is_some()
     }
 
-    /// Call it for a request whose caller holds the lock of `node`, so that no append is in progress.
-    fn record_inode_lock(&self, node: INodeNo) {
-        self.get_services().client.end_append_group(InodeId(node.0));
-    }
-
     fn create_entry(
         &self, request: &Request, (parent, name): (INodeNo, &OsStr), mode: Mode, owner: Owner,
         content: NewContent, reply: ReplyEntry,
@@ -346,7 +341,6 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, values: SetAttr, handle: Option<FileHandle>,
         is_privilege_cleared: bool, reply: ReplyAttr,
     ) {
-        self.record_inode_lock(node);
         if self.is_loopback_request(request) {
             return dispatch!(
                 (self, request, Repeatable, node, reply),
@@ -496,7 +490,6 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
     ) {
         let location = (parent, to_bytes(name));
-        self.record_inode_lock(node);
         dispatch!(
             (self, request, Mutation, node, reply),
             Call::start(request, Operation::Create),
@@ -664,10 +657,6 @@ impl Filesystem for FuseFilesystem {
                 |_| length_bytes.into()
             );
         }
-        // Other writes that bypass the cache can be asynchronous, and outlast the lock.
-        if owner.is_some() && has_flag(flags, OFlags::APPEND) && !has_flag(flags, OFlags::DIRECT) {
-            self.record_inode_lock(node);
-        }
         let is_unprivileged = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let requester = RequestContext::from_request(request);
         let locks = (self.get_services().lock_holders).try_require_locks(&open, requester);
@@ -745,7 +734,6 @@ impl Filesystem for FuseFilesystem {
     ) {
         let open = find_file!(self, handle, reply);
         open.cache.state.lock().unapplied_reply = None;
-        self.record_inode_lock(node);
         let call = Call::start(request, Operation::Fsync);
         dispatch!(
             (self, request, Repeatable, node, reply),
@@ -945,7 +933,6 @@ impl Filesystem for FuseFilesystem {
             find_file!(self, handle, reply),
             offset..offset + length_bytes,
         );
-        self.record_inode_lock(node);
         // This request has no flag for the caller's capability.
         let is_unprivileged = open.cache.state.lock().is_privilege_removal_announced
             || !RequestContext::from_request(request).has_global_capability(CapabilitySet::FSETID);
@@ -966,7 +953,6 @@ impl Filesystem for FuseFilesystem {
         reply: ReplyLseek,
     ) {
         let open = find_file!(self, handle, reply);
-        self.record_inode_lock(node);
         let target = match whence {
             Whence::Data => SeekTarget::Data,
             Whence::Hole => SeekTarget::Hole,

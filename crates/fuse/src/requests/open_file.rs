@@ -332,6 +332,7 @@ impl Drop for OpenFile {
         if let Some(thread) = self.opener.get().filter(|_| self.mode.is_mappable) {
             self.cache.openers.remove_thread(*thread);
         }
+        self.cache.open_record.close_handle(self.file.id());
         let mut state = self.cache.state.lock();
         state.remove_handle(self.mode);
         if state.take_loopback_name()

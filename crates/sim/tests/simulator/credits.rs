@@ -49,14 +49,11 @@ fn accepted_write_commits_after_its_quota_is_lowered() {
     limit_bytes(&mut cluster, outer, 100_000);
     let file = open_new_file(&mut cluster, 0, inner);
     let file = cluster.run_on_client(0, async move |_| {
-        // The open group keeps the record in the buffer.
-        file.begin_append_group();
         file.write(WritePosition::Append, &[1; 500]).await.unwrap();
         file
     });
     assert_eq!(limit_bytes(&mut cluster, outer, 1).bytes, 0);
     cluster.run_on_client(0, async move |_| {
-        file.end_append_group(None);
         assert_eq!(file.write(WritePosition::At(500), &[2]).await, EXCEEDED);
         assert_eq!(file.write(WritePosition::At(0), &[2; 100]).await, Ok(()));
         assert_eq!(file.close().await, Ok(()));

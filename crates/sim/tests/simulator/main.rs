@@ -1,4 +1,4 @@
-mod append_groups;
+mod appended_records;
 mod broken_links;
 mod change_times;
 mod checkpoint_faults;

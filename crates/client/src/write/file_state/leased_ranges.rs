@@ -20,7 +20,7 @@ impl FileState {
     pub(crate) fn find_last_chunk(&self, mode: LeaseMode, ranges: &RangeSet<u64>) -> Option<u64> {
         let chunks = (self.first_sequence..).zip(self.list_ranges());
         let dependent_chunks = chunks.filter(|(_, (range, stores))| match mode {
-            LeaseMode::Append => range.is_empty(),
+            LeaseMode::Append | LeaseMode::Record => range.is_empty(),
             _ => {
                 stores.is_some() == (mode == LeaseMode::Map)
                     && !range.is_empty()

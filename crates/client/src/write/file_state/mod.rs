@@ -1,6 +1,5 @@
 //! One file's uncommitted writes, as a queue of chunks in issue order. It does no I/O.
 
-mod append_groups;
 pub(super) mod charges;
 mod leased_ranges;
 pub(super) mod stores;
@@ -96,8 +95,6 @@ pub(super) struct FileState {
     superseded_sequence: u64,
     end_offset: u64,
     appended_bytes: u64,
-    /// The sequence numbers of the chunks that commit together. An open group ends at `u64::MAX`.
-    append_groups: Vec<Range<u64>>,
     /// The time of the latest buffered change.
     change_time: Timestamp,
     merge: MergeState,
@@ -393,15 +390,13 @@ impl FileState {
             self.fail_writes(Error::SessionExpired { session });
         }
         let mut chunk_count = 0;
-        let max_count = self.count_whole_chunks(self.count_compatible_chunks());
+        let max_count = self.count_compatible_chunks();
         for (chunk, written) in self.list_durable_chunks().take(max_count) {
             let is_append = chunk.position == WritePosition::Append;
             // With one update for each file, a conflict leaves none of its chunks committed.
             let is_other_kind =
                 |last: &FileUpdate| last.inode == inode && last.is_append != is_append;
-            if *extent_allowance == 0 && !self.is_inside_group(chunk_count)
-                || updates.last().is_some_and(is_other_kind)
-            {
+            if *extent_allowance == 0 || updates.last().is_some_and(is_other_kind) {
                 break;
             }
             let extents = written.to_extents(chunk.position.get_offset().unwrap_or(0));

@@ -4,11 +4,13 @@
 //! - Each buffered write had a lease when it was accepted, and its range is released only after its commit.
 //! - A commit is sent under the session of its leases, and so fails once they may belong to another mount.
 //! - A [`RangeLease`] delays recalls. So its owner waits neither for another lease nor for the kernel's pages.
+//!   That of a [`RecordLease`] may, because the shard lets its requests overtake those that wait.
 //! - A write-back or a commit never waits for a lease, except for the reclaim after a session's end.
 
 mod prediction;
 mod recall;
 mod reclaim;
+mod record;
 mod table;
 
 use std::collections::BTreeSet;
@@ -20,7 +22,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shinglefs_protocol::file::Attributes;
-use shinglefs_protocol::range_lease::LeaseMode::{Append, Map, Write};
+use shinglefs_protocol::range_lease::LeaseMode::{Append, Map, Record, Write};
 use shinglefs_protocol::range_lease::{LeaseMessage, WHOLE_FILE};
 use shinglefs_protocol::{InodeId, SessionId};
 use shinglefs_session::{ChangeClock, LeaseChannel, LeaseEpoch, LogicalTime};
@@ -28,6 +30,7 @@ use tokio::time::timeout;
 
 pub(super) use prediction::WritePattern;
 pub(super) use recall::receive_events;
+pub use record::RecordLease;
 use table::{LeaseRequest, LeaseTable, PageUse};
 
 use super::file_state::FileState;
@@ -146,7 +149,7 @@ impl FileState {
             .expect("the caller keeps the leases open")
     }
 
-    /// Narrows the used ranges of `Write` and `Append` to what is buffered.
+    /// Narrows the used ranges of all modes but `Map` to what is buffered.
     fn forget_committed_ranges(&mut self) {
         if self.is_commit_in_flight && !self.has_committing_chunks() {
             return;
@@ -155,6 +158,9 @@ impl FileState {
         let table = &mut self.get_leases().table;
         table.set_buffered_ranges(Write, writes);
         table.set_buffered_ranges(Append, RangeSet::from_iter(appends.then_some(WHOLE_FILE)));
+        if !appends {
+            table.set_buffered_ranges(Record, RangeSet::new());
+        }
     }
 
     /// Whether a change up to `data_version` may have replaced buffered writes after the end of their leases.
@@ -317,7 +323,6 @@ impl FileBuffer {
         let state = &mut *shard.state.lock();
         let id = state.leases.next_request_id;
         let is_added = shard.change_leases(state, inode, |file| {
-            request.is_awaited_by_recalls |= request.mode == Append && file.is_inside_record();
             let is_admitted = file.get_leases().table.may_admit(&request);
             if !is_admitted && !may_wait {
                 return false;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all};
 use rangemap::RangeSet;
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::range_lease::LeaseMode::{Append, Map};
+use shinglefs_protocol::range_lease::LeaseMode::Map;
 use shinglefs_protocol::range_lease::{LeaseEvent, LeaseMessage, LeaseMode};
 use shinglefs_session::{LeaseDelivery, LeaseEpoch};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -169,10 +169,7 @@ impl FileBuffer {
             }
         }
         let finish_recall = |file: &mut FileState| {
-            // The next part of an appended record is admitted despite the recall.
-            let is_used = file.get_leases().table.has_admitted_request(mode, &ranges)
-                || mode == Append && file.find_last_chunk(mode, &ranges).is_some();
-            if !is_used {
+            if !file.get_leases().table.has_admitted_request(mode, &ranges) {
                 if file.is_clean() {
                     file.forget_committed_ranges();
                 }

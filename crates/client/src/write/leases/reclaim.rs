@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use shinglefs_protocol::range_lease::LeaseMode::{Append, Map, Write};
+use shinglefs_protocol::range_lease::LeaseMode::{Append, Map, Record, Write};
 use shinglefs_protocol::range_lease::{
     APPEND_RANGE, ChangedRanges, FindChangedRanges, LeaseMode, MAX_BATCH_COUNT,
 };
@@ -22,7 +22,7 @@ fn create_request(table: &LeaseTable) -> LeaseRequest {
     let used = LeaseMode::ALL.map(|mode| table.used_ranges(mode));
     let start = used.iter().filter_map(|set| Some(set.first()?.start)).min();
     let end = used.iter().filter_map(|set| Some(set.last()?.end)).max();
-    let has_writes = [Write, Append]
+    let has_writes = [Write, Append, Record]
         .iter()
         .any(|&mode| !table.used_ranges(mode).is_empty());
     LeaseRequest {

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use shinglefs_protocol::SessionId;
-use shinglefs_protocol::range_lease::LeaseMode::{Append, Map, Write};
+use shinglefs_protocol::range_lease::LeaseMode::{Append, Map, Record, Write};
 use shinglefs_protocol::range_lease::{
     ByMode, LeaseEvent, LeaseMessage, LeaseMode, WHOLE_FILE, intersect_ranges,
 };
@@ -42,7 +42,7 @@ pub(crate) struct LeaseRequest {
     pub range: Range<u64>,
     pub desired_ranges: Vec<Range<u64>>,
     pub page_use: PageUse,
-    /// Whether a recall waits for it: a reclaim, or the next part of an appended record.
+    /// Whether a recall waits for it, as for a reclaim.
     pub is_awaited_by_recalls: bool,
 }
 
@@ -114,8 +114,9 @@ impl LeaseTable {
     }
 
     pub fn add_creator_leases(&mut self) {
-        self.held[Write].insert(WHOLE_FILE);
-        self.held[Append].insert(WHOLE_FILE);
+        for mode in [Write, Append, Record] {
+            self.held[mode].insert(WHOLE_FILE);
+        }
     }
 
     /// Whether no other mount can have changed a used range.
@@ -144,7 +145,7 @@ impl LeaseTable {
         self.held[Write].len()
     }
 
-    fn is_held(&self, mode: LeaseMode, range: &Range<u64>) -> bool {
+    pub fn is_held(&self, mode: LeaseMode, range: &Range<u64>) -> bool {
         (self.held[mode].gaps(range)).all(|gap| mode == Map && self.is_held(Write, &gap))
     }
 
@@ -152,17 +153,14 @@ impl LeaseTable {
         let is_recalled = |mode: LeaseMode| self.recalled[mode].overlaps(&request.range);
         match request.mode {
             _ if request.is_awaited_by_recalls => false,
-            Append => !self.is_intact() || is_recalled(Append),
+            Append | Record => !self.is_intact() || is_recalled(request.mode),
             _ => !self.is_intact() || is_recalled(Write) || is_recalled(Map),
         }
     }
 
     /// Whether [`Self::add_request`] would admit `request` at once.
     pub fn may_admit(&self, request: &LeaseRequest) -> bool {
-        // The record's earlier parts keep their lease, or wait for its reclaim.
-        let is_continuation = request.is_awaited_by_recalls && request.mode == Append;
-        is_continuation && !self.used[Append].is_empty()
-            || !self.is_deferred(request) && self.is_held(request.mode, &request.range)
+        !self.is_deferred(request) && self.is_held(request.mode, &request.range)
     }
 
     /// `id` exceeds those of all earlier requests on the shard.
@@ -242,7 +240,7 @@ impl LeaseTable {
         [locked, possibly_locked]
     }
 
-    /// Narrows the used ranges of `Write` or `Append` to those of admitted requests and `buffered_ranges`.
+    /// Narrows the used ranges of another mode than `Map` to those of admitted requests and `buffered_ranges`.
     pub fn set_buffered_ranges(&mut self, mode: LeaseMode, mut buffered_ranges: RangeSet<u64>) {
         buffered_ranges.extend(self.list_admitted_ranges(mode));
         self.used[mode] = buffered_ranges;

@@ -7,12 +7,12 @@ use std::ops::Range;
 use std::time::Instant;
 
 use fuser::Errno;
+use shinglefs_client::RangeLease;
 
 use crate::cache::cached_writes::LOCKED_PAGE_TIMEOUT;
 use crate::cache::size::InodeLock;
 use crate::convert::RequestResult;
 use crate::requests::open_file::OpenFile;
-use crate::requests::write::append_order::QueuedAppend;
 
 /// A write that may be a part of an append.
 pub struct AmbiguousWrite {
@@ -44,19 +44,27 @@ impl AmbiguousWrite {
         result.is_ok_and(|buffers| buffers.iter().flatten().any(|byte| *byte != 0))
     }
 
-    pub async fn check_range(self, open: &OpenFile, append: &QueuedAppend) -> RequestResult<()> {
+    /// Whether the write needs [`Self::check_range`]. Call it under the write's lease.
+    pub async fn has_file_grown(&self, open: &OpenFile) -> RequestResult<bool> {
+        let attributes = open.cache.client.get_attributes(open.cache.inode).await?;
+        let has_grown = attributes.size_bytes > self.known_size_bytes;
+        (open.cache.state.lock().refused_offset)
+            .take_if(|offset| !has_grown && *offset == self.range.start);
+        Ok(has_grown)
+    }
+
+    /// Call it after the earlier requests of the call. Returns the write's `lease`, unless it is refused.
+    pub async fn check_range(
+        self, open: &OpenFile, lease: RangeLease,
+    ) -> RequestResult<RangeLease> {
         let (cache, request_time) = (open.cache.clone(), Instant::now());
         let attributes = cache.client.get_attributes(cache.inode).await?;
-        if attributes.size_bytes <= self.known_size_bytes {
-            (cache.state.lock().refused_offset).take_if(|offset| *offset == self.range.start);
-            return Ok(());
-        }
-        append.wait_for_predecessors(&cache).await?;
         let may_be_append = self.may_be_first || cache.state.lock().may_have_size(self.range.start);
         let is_refused = may_be_append
             && open.file.has_committed_data(self.range.clone()).await?
             && open.has_remote_change(attributes.data_version).await
             && self.has_nonzero_byte(open).await;
+        let lease = (!is_refused).then_some(lease);
         if is_refused {
             // The call's other requests must arrive before the raise, so that they fail too.
             let _ = cache.kernel.wait_for_requests().await;
@@ -67,8 +75,8 @@ impl AmbiguousWrite {
                 .raise_size(&attributes, request_time, InodeLock::MayBeHeld)
                 .await
         });
-        if !is_refused {
-            return Ok(());
+        if let Some(lease) = lease {
+            return Ok(lease);
         }
         // The raise may wait for a page that this write has locked.
         if let Ok(Ok(Ok(()))) = tokio::time::timeout(LOCKED_PAGE_TIMEOUT, raise).await {

@@ -4,6 +4,7 @@
 
 pub(crate) mod ambiguous;
 pub(crate) mod append_order;
+pub(crate) mod open_record;
 pub(crate) mod stalled;
 
 use std::ops::Range;
@@ -23,11 +24,13 @@ use crate::context::callers::{Caller, SLEEP_TIMEOUT, SystemCall};
 use crate::context::submitted_writes::{SubmittedRequest, hash_data};
 use crate::context::write_calls::WriteCall;
 use crate::convert::RequestResult;
+use crate::mount::capabilities::REQUEST_PAGE_COUNT;
 use crate::requests::lock_holders::Fence;
 use crate::requests::open_file::OpenFile;
 use crate::requests::privileges::UnprivilegedCaller;
 use crate::requests::write::ambiguous::AmbiguousWrite;
 use crate::requests::write::append_order::{PendingWrite, QueuedAppend};
+use crate::requests::write::open_record::OpenRecord;
 use crate::requests::write::stalled::{StalledData, StalledWrites};
 
 /// A thread that uses this much CPU time after its request has written asynchronously, and need not sleep.
@@ -174,6 +177,32 @@ impl WriteRequest {
         Ok(Box::pin(file.lease_write(position, length_bytes, copied_range)).await)
     }
 
+    /// Whether an unknown call may have a further request. The kernel ends a direct one after a number of
+    /// pages, each of which can hold a single byte. It ends a cached one also at a page that is not present.
+    fn may_have_successor(&self) -> bool {
+        self.is_cached || self.range.end - self.range.start >= *REQUEST_PAGE_COUNT as u64
+    }
+
+    /// Keeps other mounts' appends out until the end of the call. It ends `change` as [`Self::lease_range`] does.
+    async fn lease_record(
+        &self, open: &OpenFile, change: &mut Option<RangeChange>,
+    ) -> RequestResult<()> {
+        let file = &open.file;
+        if open.cache.open_record.extend_record(file.id()) {
+            return Ok(());
+        }
+        let lease = match file.try_lease_record() {
+            Some(lease) => lease,
+            None => {
+                *change = None;
+                file.confirm_locks().await?;
+                Box::pin(file.lease_record(self.is_cached.then(|| self.range.clone()))).await
+            }
+        };
+        OpenRecord::begin_record(&open.cache, file.id(), lease);
+        Ok(())
+    }
+
     fn get_position(&self) -> WritePosition {
         match self.is_append {
             true => WritePosition::Append,
@@ -225,8 +254,14 @@ impl FileWriter {
                 request.is_serial(call)
                     || open.append_order.is_next(&open.cache, request.range.start)
             };
-            !request.is_append
-                || call.is_none_or(|call| !call.may_exceed_request(data.len())) && is_next()
+            let is_kept_whole = || match call {
+                Some(call) => !call.may_exceed_request(data.len()),
+                None => {
+                    !request.may_have_successor()
+                        || open.cache.open_record.extend_record(open.file.id())
+                }
+            };
+            !request.is_append || is_kept_whole() && is_next()
         });
         let (range, change) = (&request.range, request.begin_change(open));
         let ambiguous_write = match write_call {
@@ -359,16 +394,22 @@ impl FileWriter {
             {
                 append.wait_for_predecessors(cache).await?;
             }
-            if let Some((write, append)) = ambiguous_write.zip(queued_append.as_ref())
-                && system_call.is_none_or(|call| call.number == libc::SYS_io_uring_enter)
-            {
-                // The recall commits other mounts' appends, which the check must see.
-                drop(request.lease_range(open, false, &mut change).await?);
-                Box::pin(write.check_range(open, append)).await?;
-            }
             self.clear_privileges(open, request.caller).await?;
             let is_append = append_override.unwrap_or(request.is_append);
+            if is_append && call.is_none() && request.may_have_successor() {
+                request.lease_record(open, &mut change).await?;
+            }
             let mut lease = request.lease_range(open, is_append, &mut change).await?;
+            // The lease has committed other mounts' appends, and keeps out further ones until the write.
+            if let Some((write, append)) = ambiguous_write.zip(queued_append.as_ref())
+                && system_call.is_none_or(|call| call.number == libc::SYS_io_uring_enter)
+                && write.has_file_grown(open).await?
+            {
+                drop(lease);
+                append.wait_for_predecessors(cache).await?;
+                lease = request.lease_range(open, is_append, &mut change).await?;
+                lease = Box::pin(write.check_range(open, lease)).await?;
+            }
             let (mut data, _permit) = data.load_data().await?;
             if let Some(candidate) = call.filter(|_| !is_awaited && append_override.is_some())
                 && !candidate.is_asynchronous
@@ -384,12 +425,6 @@ impl FileWriter {
                 drop(lease);
                 lease = (request.lease_range(open, request.is_append, &mut change)).await?;
             }
-            let begun_change = change.take().unwrap_or_else(|| {
-                let change = request.begin_change(open);
-                cached_write.inspect(|write| write.find_refills());
-                change
-            });
-            begun_change.wait_for_predecessors().await;
             let record = match request.thread.filter(|_| request.is_append) {
                 Some(thread) => Some(
                     open.whole_appends
@@ -398,15 +433,25 @@ impl FileWriter {
                 ),
                 None => None,
             };
+            if record.is_some()
+                && open.whole_appends.has_unbuffered_remainder()
+                && (call.is_some() || request.may_have_successor())
+                && !cache.open_record.extend_record(open.file.id())
+            {
+                drop(lease);
+                request.lease_record(open, &mut change).await?;
+                lease = request.lease_range(open, true, &mut change).await?;
+            }
+            let begun_change = change.take().unwrap_or_else(|| {
+                let change = request.begin_change(open);
+                cached_write.inspect(|write| write.find_refills());
+                change
+            });
+            begun_change.wait_for_predecessors().await;
             if let Some(cached_write) = cached_write {
                 data = cached_write.prepare_data(request.id, data);
             }
             let (record, _record_permit) = record.unwrap_or((data.clone(), None));
-            let is_first_part = request.is_append
-                && call.is_none()
-                && cached_write.is_some_and(CachedWrite::begin_append_group);
-            // The kernel sends an `FSYNC` after a synchronous cached write.
-            request.is_synchronous &= !is_first_part;
             if let Err(error) = (open
                 .file
                 .write_leased(lease, request.get_position(), record))
@@ -428,9 +473,6 @@ impl FileWriter {
             if let Some(cached_write) = cached_write {
                 cached_write.record_bases(&data, request.is_append);
                 begun_change.record_data(data.clone());
-                if !is_first_part {
-                    open.file.end_append_group(None);
-                }
             }
             // A fill that has waited for the write must reach its end.
             cache

@@ -4,13 +4,14 @@
 //! - No two sessions have conflicting leases. A holder that has not reported counts as holding all.
 //! - Only a logged holder receives a grant, so the next leader knows whom to ask.
 //! - A request is granted after the conflicting ones that precede it, and after every conflicting barrier.
+//!   The holder of `Record` overtakes those that still wait, because they may wait for the end of its record.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
 use shinglefs_protocol::SessionId;
-use shinglefs_protocol::range_lease::LeaseMode::{Append, Map, Write};
+use shinglefs_protocol::range_lease::LeaseMode::{Append, Map, Record, Write};
 use shinglefs_protocol::range_lease::{
     ByMode, LeaseEvent, LeaseMessage, LeaseMode, WHOLE_FILE, intersect_ranges,
 };
@@ -50,20 +51,27 @@ struct BarrierState {
     is_ready: bool,
 }
 
+/// Returns the bytes that a lease of `mode` on `range` covers in a file of `size_bytes`.
+fn resolve_range(mode: LeaseMode, range: &Range<u64>, size_bytes: u64) -> Range<u64> {
+    match mode.is_at_end() {
+        true => size_bytes..u64::MAX,
+        false => range.clone(),
+    }
+}
+
 /// The ranges of several requests.
 #[derive(Default)]
 struct RequestedRanges {
     ranges: ByMode<RangeSet<u64>>,
-    /// The highest end of those in another mode than `Append`.
-    end_offset: u64,
+    /// The highest end of those in each mode. An extension of the file has an end, but no range.
+    end_offsets: ByMode<u64>,
 }
 
 impl RequestedRanges {
-    fn add_request(&mut self, mode: LeaseMode, range: &Range<u64>) {
-        self.ranges[mode].extend((!range.is_empty()).then(|| range.clone()));
-        if mode != Append {
-            self.end_offset = self.end_offset.max(range.end);
-        }
+    fn add_request(&mut self, mode: LeaseMode, range: &Range<u64>, size_bytes: u64) {
+        let range = resolve_range(mode, range, size_bytes);
+        self.end_offsets[mode] = self.end_offsets[mode].max(range.end);
+        self.ranges[mode].extend((!range.is_empty()).then_some(range));
     }
 
     /// Returns the parts of `range` in which a lease of `mode` conflicts with a request.
@@ -73,14 +81,12 @@ impl RequestedRanges {
         range: &Range<u64>,
         size_bytes: u64,
     ) -> Vec<Range<u64>> {
-        if mode == Append {
-            return Vec::from_iter((self.end_offset > size_bytes).then_some(WHOLE_FILE));
+        let mut modes = (LeaseMode::ALL.into_iter()).filter(|other| mode.conflicts_with(*other));
+        if mode.is_at_end() {
+            let is_conflicting = modes.any(|other| self.end_offsets[other] > size_bytes);
+            return Vec::from_iter(is_conflicting.then_some(WHOLE_FILE));
         }
-        let maps = (mode == Write).then(|| self.ranges[Map].overlapping(range));
-        let end = (!self.ranges[Append].is_empty()).then_some(size_bytes..u64::MAX);
-        (self.ranges[Write].overlapping(range))
-            .chain(maps.into_iter().flatten())
-            .chain(&end)
+        (modes.flat_map(|other| self.ranges[other].overlapping(range)))
             .filter_map(|other| intersect_ranges(other, range))
             .collect()
     }
@@ -93,7 +99,7 @@ pub(super) struct FileLeases {
     unreported_holders: BTreeMap<SessionId, bool>,
     /// Derived: the `Write` leases of `holders`.
     write_index: RangeMap<u64, SessionId>,
-    /// Derived: the holders with a lease of `Map` or `Append`.
+    /// Derived: the holders with a lease of each other mode.
     sharing_holders: ByMode<BTreeSet<SessionId>>,
     waiters: VecDeque<Waiter>,
     barriers: BTreeMap<u64, BarrierState>,
@@ -243,11 +249,15 @@ impl FileLeases {
 
     /// Grants the requests that can be granted, and recalls what the others wait for.
     pub fn serve_requests(&mut self, size_bytes: u64, events: &mut Events) {
-        let mut earlier = RequestedRanges::default();
+        // `active` has those of `earlier` that wait for nothing.
+        let (mut earlier, mut active) = (RequestedRanges::default(), RequestedRanges::default());
         let mut barriers = std::mem::take(&mut self.barriers);
         for state in barriers.values_mut() {
-            earlier.add_request(Write, &state.barrier.range);
+            earlier.add_request(Write, &state.barrier.range, size_bytes);
             self.serve_barrier(state, size_bytes, events);
+            if state.is_ready {
+                active.add_request(Write, &state.barrier.range, size_bytes);
+            }
         }
         self.barriers = barriers;
         if self.waiters.is_empty() {
@@ -258,17 +268,29 @@ impl FileLeases {
         let mut granted = Vec::new();
         for waiter in std::mem::take(&mut self.waiters) {
             let (session, mode, range) = (waiter.session, waiter.mode, &waiter.range);
-            if earlier.list_conflicts(mode, range, size_bytes).is_empty() {
-                let conflicts = self.list_conflicts(session, mode, range, size_bytes);
+            let predecessors = match self.sharing_holders[Record].contains(&session) {
+                true => &active,
+                false => &earlier,
+            };
+            if predecessors
+                .list_conflicts(mode, range, size_bytes)
+                .is_empty()
+            {
+                let mut conflicts = self.list_conflicts(session, mode, range, size_bytes);
                 if conflicts.is_empty() && self.holders[&session].is_logged {
                     // A recall must follow the grant, so a conflicting request waits for the next pass.
-                    earlier.add_request(mode, range);
+                    earlier.add_request(mode, range, size_bytes);
+                    active.add_request(mode, range, size_bytes);
                     granted.push(waiter);
                     continue;
                 }
+                // The rest of a record would take the other leases back for each of its parts.
+                if conflicts.iter().any(|(_, mode, _)| *mode == Record) {
+                    conflicts.retain(|(_, mode, _)| *mode == Record);
+                }
                 self.recall_leases(conflicts, mode, false, events);
             }
-            earlier.add_request(mode, range);
+            earlier.add_request(mode, range, size_bytes);
             self.waiters.push_back(waiter);
         }
         if !granted.is_empty() {
@@ -301,10 +323,7 @@ impl FileLeases {
         range: &Range<u64>,
         size_bytes: u64,
     ) -> Vec<(SessionId, LeaseMode, Range<u64>)> {
-        let range = match mode {
-            Append => size_bytes..u64::MAX,
-            _ => range.clone(),
-        };
+        let range = resolve_range(mode, range, size_bytes);
         let mut conflicts = Vec::new();
         let mut add_conflict = |other, mode, held: &Range<u64>| {
             let part = intersect_ranges(held, &range).filter(|_| other != session);
@@ -313,15 +332,20 @@ impl FileLeases {
         for (held, &other) in self.write_index.overlapping(&range) {
             add_conflict(other, Write, held);
         }
-        for &other in self.sharing_holders[Map].iter().filter(|_| mode != Map) {
+        for &other in self.sharing_holders[Map]
+            .iter()
+            .filter(|_| mode.conflicts_with(Map))
+        {
             for held in self.holders[&other].held[Map].overlapping(&range) {
                 add_conflict(other, Map, held);
             }
         }
-        if mode != Append && range.end > size_bytes {
-            let appenders =
-                (self.sharing_holders[Append].iter()).filter(|other| **other != session);
-            conflicts.extend(appenders.map(|&other| (other, Append, WHOLE_FILE)));
+        for held_mode in [Append, Record] {
+            if mode.conflicts_with(held_mode) && range.end > size_bytes {
+                let holders =
+                    (self.sharing_holders[held_mode].iter()).filter(|other| **other != session);
+                conflicts.extend(holders.map(|&other| (other, held_mode, WHOLE_FILE)));
+            }
         }
         conflicts
     }
@@ -368,13 +392,10 @@ impl FileLeases {
             waiter.desired_ranges = vec![WHOLE_FILE];
         }
         let mut ranges = RangeSet::new();
-        for desired in waiter.desired_ranges.iter().filter(|_| mode != Append) {
+        for desired in waiter.desired_ranges.iter().filter(|_| !mode.is_at_end()) {
             ranges.extend((!desired.is_empty()).then(|| desired.clone()));
             for (_, mode, range) in self.list_conflicts(session, mode, desired, size_bytes) {
-                ranges.remove(match mode {
-                    Append => size_bytes..u64::MAX,
-                    _ => range,
-                });
+                ranges.remove(resolve_range(mode, &range, size_bytes));
             }
             for range in requested.list_conflicts(mode, desired, size_bytes) {
                 ranges.remove(range);

@@ -223,6 +223,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::describe_trash);
         self.add_route(router, ShardLeader::list_damaged_trash);
         self.add_route(router, ShardLeader::purge_trash);
+        self.add_route(router, ShardLeader::pin_segments);
         self.add_operation(router, Operation::Restore);
 
         self.add_route(router, ShardLeader::prepare_transaction);

@@ -72,10 +72,19 @@ pub struct PurgeTrash {
     pub shard: ShardId,
 }
 
+/// Makes the shard keep its present segments when the cleaner empties them, for a copy of its metadata.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PinSegments {
+    pub shard: ShardId,
+    /// Frees the segments that were emptied longer ago.
+    pub retention: Option<std::time::Duration>,
+}
+
 define_queries! {
     670: ListTrash => Vec<TrashEntry>, Admin, |request| request.after.0.shard();
     671: DescribeTrash => Vec<Option<Attributes>>, Admin, |request| request.shard;
     638: ListDamagedTrash => Vec<InodeId>, Admin, |request| request.shard;
+    674: PinSegments => (), Admin, |request| request.shard;
     672: PurgeTrash => (), Admin, |request| request.shard;
 }
 

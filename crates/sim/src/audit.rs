@@ -315,7 +315,9 @@ impl Auditor {
                 .iter()
                 .filter(|drive| !status.map.drives[&drive.drive].is_failed);
             let used_zone_count: u32 = drives
-                .map(|drive| drive.zone_count - drive.empty_zone_count)
+                .map(|drive| {
+                    drive.zone_count - drive.empty_zone_count - drive.metadata_copy_zone_count
+                })
                 .sum();
             let inode_count = status.usage.sum_shards(|shard| shard.inode_count);
             let kept_segment = segments

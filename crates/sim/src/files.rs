@@ -41,13 +41,22 @@ pub fn describe_inode((parent, name): &Path) -> NewInode {
     }
 }
 
+/// Panics if `result`, that of a flush or close, refuses accepted writes for lack of space or quota.
+#[track_caller]
+pub fn verify_credit(result: Result<()>) -> Result<()> {
+    if let Err(Error::File(error @ (FileError::NoSpace | FileError::QuotaExceeded))) = result {
+        panic!("an accepted write failed with {error:?}, although it had credit");
+    }
+    result
+}
+
 /// Creates, writes and closes a file.
 pub async fn write_file(client: &Client, path: &Path, content: &[u8]) -> Result<()> {
     let file = client
         .create_file(describe_inode(path), Access::ReadWrite)
         .await?;
     let result = file.write(WritePosition::At(0), content).await;
-    result.and(file.close().await)
+    result.and(verify_credit(file.close().await))
 }
 
 /// Returns `None` if the name does not exist.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, DriveInfo, ShardReport};
+use shinglefs_protocol::drive::DriveReport;
 use shinglefs_protocol::{
     DriveId, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT,
 };
@@ -98,10 +99,16 @@ pub(crate) struct Capacity {
     /// For the cleaner and for repair.
     reserved_zone_count: u64,
     drive_count: u64,
+    /// What the zones of metadata copies take from the capacity. If every segment needs every node, the
+    /// node with the most copies decides that.
+    metadata_copy_bytes: u64,
 }
 
 impl Capacity {
-    pub fn from_map(map: &ClusterMap, get_reserved_zone_count: impl Fn(DriveId) -> u32) -> Self {
+    pub fn from_map<'a>(
+        map: &ClusterMap,
+        find_report: impl Fn(DriveId) -> Option<&'a DriveReport>,
+    ) -> Self {
         let zone_counts = count_node_zones(list_counted_drives(map));
         let rack_limit = RackRule::new(map).get_limit();
         let width = select_width(map, &zone_counts, rack_limit);
@@ -112,15 +119,23 @@ impl Capacity {
         let count_bytes = |width, rack_limit| {
             count_data_zones(map, &zone_counts, width, rack_limit) * column_bytes
         };
+        let (mut reserved_zone_count, mut file_zone_counts) = (0, zone_counts.clone());
+        for (drive, info) in list_counted_drives(map) {
+            if let Some(report) = find_report(drive) {
+                reserved_zone_count += u64::from(report.reserved_zone_count);
+                let count = file_zone_counts.entry(info.node).or_default();
+                *count = count.saturating_sub(report.metadata_copy_zone_count.into());
+            }
+        }
+        let file_bytes = count_data_zones(map, &file_zone_counts, width, rack_limit) * column_bytes;
         Self {
             segment_count: count_segments(map, &zone_counts, width, rack_limit),
             segment_bytes: (width - PARITY_COLUMN_COUNT) as u64 * column_bytes,
             rack_limited_bytes: count_bytes(select_width(map, &zone_counts, None), None)
                 - count_bytes(width, rack_limit),
             zone_count: zone_counts.values().sum(),
-            reserved_zone_count: list_counted_drives(map)
-                .map(|(id, _)| u64::from(get_reserved_zone_count(id)))
-                .sum(),
+            reserved_zone_count,
+            metadata_copy_bytes: count_bytes(width, rack_limit) - file_bytes,
             drive_count: list_counted_drives(map).count() as u64,
         }
     }
@@ -130,23 +145,27 @@ impl Capacity {
     }
 
     /// Returns [`shinglefs_protocol::cluster::ClusterUsage::reserved_bytes`].
-    pub fn compute_reserved_bytes(&self, shards: &[ShardReport], copy_zone_count: u32) -> u64 {
+    pub fn compute_reserved_bytes(&self, shards: &[ShardReport]) -> u64 {
+        let shard_bytes = shards
+            .iter()
+            .map(|shard| shard.maintenance.unreclaimable_bytes);
+        self.compute_reserve(shard_bytes.sum::<u64>() + self.metadata_copy_bytes)
+    }
+
+    fn compute_reserve(&self, unreclaimable_bytes: u64) -> u64 {
         let get_reserved_fraction = |extra_zone_count: u64| {
             (self.reserved_zone_count + extra_zone_count) as f64 / self.zone_count.max(1) as f64
         };
         let to_bytes = |fraction: f64| (self.total_bytes() as f64 * fraction) as u64;
         // One more zone per drive covers the partly written segments.
         let min_fraction = get_reserved_fraction(self.drive_count).max(MIN_RESERVE_FRACTION);
-        let unreclaimable_bytes: u64 = (shards.iter())
-            .map(|shard| shard.maintenance.unreclaimable_bytes)
-            .sum();
-        (to_bytes(get_reserved_fraction(copy_zone_count.into())) + unreclaimable_bytes)
+        (to_bytes(get_reserved_fraction(0)) + unreclaimable_bytes)
             .clamp(to_bytes(min_fraction.min(1.0)), self.total_bytes())
     }
 
     /// Returns the most live bytes that fit while the reserve is at its minimum.
     pub fn usable_bytes(&self) -> u64 {
-        self.total_bytes() - self.compute_reserved_bytes(&[], 0)
+        self.total_bytes() - self.compute_reserve(0)
     }
 
     /// Returns the writable segments to maintain. They take at most a fifth of the free space, because

@@ -32,7 +32,7 @@ pub struct SpaceTracker {
     pub(crate) reports: FxHashMap<DriveId, DriveReport>,
     /// Each after the time at which it counts as recovered.
     pub(crate) flapping_nodes: BTreeSet<(Option<Instant>, NodeId)>,
-    /// `None` if the map or a reserve has changed.
+    /// `None` if the map, a reserve or the size of the metadata copies has changed.
     capacity: Option<Capacity>,
     usage: Arc<ClusterUsage>,
     exhaustion: ExhaustionDetector,
@@ -78,6 +78,7 @@ impl SpaceTracker {
     pub fn record_report(&mut self, report: &DriveReport) {
         if let Some(known) = self.reports.get_mut(&report.drive)
             && known.reserved_zone_count == report.reserved_zone_count
+            && known.metadata_copy_zone_count == report.metadata_copy_zone_count
         {
             known.clone_from(report);
         } else if self.map.drives.contains_key(&report.drive) {
@@ -92,9 +93,7 @@ impl SpaceTracker {
 
     /// Returns the capacity that `map`, which may be hypothetical, gives with the known reserves.
     pub(crate) fn compute_capacity(&self, map: &ClusterMap) -> Capacity {
-        Capacity::from_map(map, |drive| {
-            (self.reports.get(&drive)).map_or(0, |report| report.reserved_zone_count)
-        })
+        Capacity::from_map(map, |drive| self.reports.get(&drive))
     }
 
     /// Recomputes the summary. `is_complete` says that every shard's report is recent.
@@ -119,10 +118,7 @@ impl SpaceTracker {
             slow_drives::list_slow_drives(&self.map, &readable_reports, &self.flapping_nodes);
         let mut usage = ClusterUsage {
             capacity_bytes: capacity.total_bytes(),
-            reserved_bytes: capacity.compute_reserved_bytes(
-                &shards,
-                sum_drives(|report| report.metadata_copy_zone_count),
-            ),
+            reserved_bytes: capacity.compute_reserved_bytes(&shards),
             rack_limited_bytes: capacity.rack_limited_bytes,
             live_bytes: shards.iter().map(|shard| shard.live_bytes).sum(),
             inode_count: shards.iter().map(|shard| shard.inode_count).sum(),

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::trash::{
-    DescribeTrash, ListDamagedTrash, ListTrash, PurgeTrash, TrashEntry,
+    DescribeTrash, ListDamagedTrash, ListTrash, PinSegments, PurgeTrash, TrashEntry,
 };
 use shinglefs_protocol::{InodeId, PARITY_COLUMN_COUNT, Result, SegmentId};
 use tokio::time::Instant;
@@ -101,6 +101,25 @@ impl ShardLeader {
         self.commit_action(Action::ReleaseSegments(segments))
             .await?;
         self.zone_tasks_changed.notify_one();
+        Ok(())
+    }
+
+    pub(crate) async fn pin_segments(self: Arc<Self>, request: PinSegments) -> Result<()> {
+        self.synchronize_shard().await?;
+        let now = shinglefs_protocol::file::Timestamp::from(self.environment.get_wall_time());
+        let expiry_ns = request.retention.map_or(0, |retention| {
+            (now.to_nanoseconds().max(0) as u128).saturating_sub(retention.as_nanos()) as u64
+        });
+        let has_effect = self.group.read(|state| {
+            let pins = &state.trash().pins;
+            (state.find_last_segment()).is_some_and(|segment| !pins.is_pinned(segment))
+                || pins.list_expired_segments(expiry_ns).next().is_some()
+        });
+        if has_effect {
+            self.commit_action(Action::PinSegments { expiry_ns })
+                .await?;
+            self.zone_tasks_changed.notify_one();
+        }
         Ok(())
     }
 

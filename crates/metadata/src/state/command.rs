@@ -74,7 +74,7 @@ pub enum Action {
         column_block_count: u32,
     },
     Quota(QuotaAction),
-    /// Frees those of the segments that exist only for the trash.
+    /// Frees those of the segments that exist only for the trash or a pin.
     ReleaseSegments(Vec<SegmentId>),
     /// Replaces the silent sessions and their idle seconds, which the next leader continues to count.
     RecordIdleTimes(Vec<(SessionId, u64)>),
@@ -82,6 +82,10 @@ pub enum Action {
     RecordLockQueues(Vec<(InodeId, Vec<HeldLock>)>),
     RecordLostBlocks(RecordLostBlocks),
     ChangeLeaseHolders(HolderChanges),
+    /// Pins all segments, and ends the retention of those that the cleaner emptied before `expiry_ns`.
+    PinSegments {
+        expiry_ns: u64,
+    },
 }
 
 /// State that the leader has found to be no longer needed.

@@ -26,6 +26,7 @@ mod losses;
 mod namespace;
 mod packed_items;
 mod paged_map;
+mod pinned_segments;
 mod queries;
 mod quota_table;
 mod quotas;
@@ -318,6 +319,7 @@ impl ShardState {
             Action::ChangeLeaseHolders(changes) => self.change_lease_holders(changes),
             Action::CollectGarbage(garbage) => self.collect_garbage(garbage, context.time),
             Action::ReleaseSegments(segments) => self.release_segments(segments),
+            Action::PinSegments { expiry_ns } => self.pin_segments(expiry_ns),
             Action::RepairNamespace(repairs) => self.repair_namespace(context.time, repairs),
             Action::Quota(action) => self.apply_quota_action(context, action)?,
             Action::OpenSegment {

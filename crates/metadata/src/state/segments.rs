@@ -4,7 +4,7 @@
 //! - An extent refers to a stripe below its segment's committed length (I3), and is added only
 //!   while the segment is open (I6).
 //! - A sealed segment never reopens. It is freed by the command that takes its last live byte,
-//!   unless the trash retains it.
+//!   unless the trash or a pin retains it.
 //! - Each zone to finish or reset is in `zone_tasks`, so that a new leader continues the work.
 
 use std::sync::Arc;
@@ -137,10 +137,11 @@ impl ShardState {
                 continue;
             };
             let is_freed = match segment.state {
-                SegmentState::Sealed => !self.trash.set_retained(id, true),
+                SegmentState::Sealed => !self.trash.retain_segment(id),
                 SegmentState::Pooled => {
                     segment.committed_block_count > self.counters.column_block_count / 2
                         && !self.trash.has_segment(id)
+                        && !self.trash.pins.has_moved_bytes(id)
                 }
                 SegmentState::Leased(_) | SegmentState::Shared => false,
             };

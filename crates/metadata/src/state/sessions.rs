@@ -191,7 +191,16 @@ impl ShardState {
                 RequestResult::new(&self.set_lock(context, session, request)?)
             }
             Change::RelocateExtents(request) => {
-                RequestResult::new(&self.relocate_extents(session, &request)?)
+                let remapped_bytes = self.relocate_extents(session, &request)?;
+                let time_ns = context.time.to_nanoseconds().max(0) as u64;
+                for extent_move in &request.moves {
+                    let segment = extent_move.source.stripe.segment;
+                    if self.trash.pins.is_pinned(segment) && self.segments.contains_key(&segment) {
+                        self.trash.pins.record_move(segment, time_ns);
+                        self.emptied_segments.push(segment);
+                    }
+                }
+                RequestResult::new(&remapped_bytes)
             }
             Change::CreateSegment {
                 layout,

@@ -86,6 +86,21 @@ impl ShardState {
         }
     }
 
+    pub fn find_last_segment(&self) -> Option<SegmentId> {
+        self.segments.get_max().map(|row| row.0)
+    }
+
+    /// Pins all segments, and frees those from which the cleaner last moved bytes before `expiry_ns`.
+    pub(super) fn pin_segments(&mut self, expiry_ns: u64) {
+        if let Some(segment) = self.find_last_segment() {
+            self.trash.pins.pin_up_to(segment);
+        }
+        for segment in Vec::from_iter(self.trash.pins.list_expired_segments(expiry_ns)) {
+            self.trash.pins.remove_segment(segment);
+            self.emptied_segments.push(segment);
+        }
+    }
+
     pub fn list_trash(&self, request: ListTrash) -> Vec<TrashEntry> {
         let (parent, after_ns) = request.after;
         let marker = (self

@@ -18,6 +18,7 @@ use super::files::estimate_xattr_bytes;
 use super::inode::Inode;
 use super::packed_items::{PackedItems, Row};
 use super::paged_map::{Page, PagedMap};
+use super::pinned_segments::{PinRecord, PinnedSegments};
 use super::{EXTENT_ROW_BYTES, TABLE_ROW_BYTES};
 
 const MAX_PAGE_ENTRY_COUNT: usize = 1024;
@@ -72,6 +73,7 @@ pub enum TrashRecord {
     Extents(Page<(InodeId, u64), ExtentLocation>),
     Details(InodeId, InodeDetails),
     Segment(SegmentId, SegmentTrash),
+    Pin(PinRecord),
 }
 
 #[derive(Clone, Default)]
@@ -88,6 +90,8 @@ pub struct TrashTables {
     details: OrdMap<InodeId, InodeDetails>,
     /// The segments that `extents` refer to, until they are released.
     segments: OrdMap<SegmentId, SegmentTrash>,
+    /// They share the retained segments' order and counters.
+    pub(crate) pins: PinnedSegments,
     /// Derived, as are the sums below.
     retained_segments: OrdSet<(u64, SegmentId)>,
     segment_bytes: u64,
@@ -111,8 +115,9 @@ impl TrashTables {
             memory_bytes: self.estimate_memory_bytes(),
             oldest_time_ns: self.list_items().next().map(|item| item.0),
             horizon_ns: self.counters.horizon_ns,
-            retained_segment_count: self.retained_segments.len() as u64,
-            oldest_segment_time_ns: self.retained_segments.get_min().map(|item| item.0),
+            retained_segment_count: (self.retained_segments.len()
+                + self.pins.retained_segments().len()) as u64,
+            oldest_segment_time_ns: self.list_retained_rows().next().map(|row| row.0),
             released_segment_count: self.counters.released_segment_count,
         }
     }
@@ -285,9 +290,20 @@ impl TrashTables {
         .is_some()
     }
 
+    /// Returns whether the trash or a pin keeps `segment`, which is sealed and has no live byte.
+    pub(super) fn retain_segment(&mut self, segment: SegmentId) -> bool {
+        let has_trash = self.set_retained(segment, true);
+        self.pins.set_retained(segment, !has_trash);
+        has_trash || self.pins.has_moved_bytes(segment)
+    }
+
+    fn list_retained_rows(&self) -> impl Iterator<Item = &(u64, SegmentId)> {
+        itertools::merge(&self.retained_segments, self.pins.retained_segments())
+    }
+
     /// Oldest first.
     pub fn list_retained_segments(&self) -> impl Iterator<Item = SegmentId> {
-        self.retained_segments.iter().map(|item| item.1)
+        self.list_retained_rows().map(|row| row.1)
     }
 
     /// Does nothing unless `segment` is retained.
@@ -299,7 +315,11 @@ impl TrashTables {
         }) = self.segments.get(&segment)
         {
             self.remove_segment(segment);
+            self.pins.remove_segment(segment);
             self.raise_horizon(time_ns);
+            self.counters.released_segment_count += 1;
+        } else if self.pins.is_retained(segment) {
+            self.pins.remove_segment(segment);
             self.counters.released_segment_count += 1;
         }
     }
@@ -314,6 +334,7 @@ impl TrashTables {
                 (self.details.into_iter()).map(|(id, details)| TrashRecord::Details(id, details)),
             )
             .chain((self.segments.into_iter()).map(|(id, row)| TrashRecord::Segment(id, row)))
+            .chain(self.pins.into_records().map(TrashRecord::Pin))
     }
 
     /// Returns whether the record is valid.
@@ -333,6 +354,7 @@ impl TrashTables {
             TrashRecord::Extents(page) => return self.extents.append_page(page),
             TrashRecord::Details(id, details) => self.insert_details(id, details),
             TrashRecord::Segment(id, row) => self.insert_segment(id, row),
+            TrashRecord::Pin(record) => self.pins.restore_record(record),
         }
         true
     }

@@ -1,6 +1,7 @@
 //! `fsck`: checks the filesystem and prints the report.
 
 use anyhow::{Context, Result, ensure};
+use shinglefs_maintenance::FsckReport;
 
 use crate::admin::AdminArguments;
 use crate::process::print_line;
@@ -14,6 +15,17 @@ pub struct FsckArguments {
     json: bool,
 }
 
+pub(super) fn print_lost_ranges(report: &FsckReport) -> Result<()> {
+    for (path, ranges) in &report.lost_ranges {
+        print_line(format!("unreadable: {}", path.escape_debug()))?;
+        for range in ranges {
+            let length_bytes = range.end - range.start;
+            print_line(format!("  {length_bytes} bytes at offset {}", range.start))?;
+        }
+    }
+    Ok(())
+}
+
 pub async fn run_fsck(arguments: FsckArguments) -> Result<()> {
     let cluster = arguments.admin.connect().await?;
     let report = shinglefs_maintenance::check_filesystem(&cluster).await;
@@ -24,13 +36,7 @@ pub async fn run_fsck(arguments: FsckArguments) -> Result<()> {
         for error in &report.errors {
             print_line(format!("inconsistent: {}", error.escape_debug()))?;
         }
-        for (path, ranges) in &report.lost_ranges {
-            print_line(format!("unreadable: {}", path.escape_debug()))?;
-            for range in ranges {
-                let length_bytes = range.end - range.start;
-                print_line(format!("  {length_bytes} bytes at offset {}", range.start))?;
-            }
-        }
+        print_lost_ranges(&report)?;
         if let count @ 1.. = report.rack_violation_segment_count {
             print_line(format!(
                 "{count} segments have too many columns in one rack"

@@ -11,7 +11,7 @@ use shinglefs_client::{Client, ClientConfig};
 use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_import::duplicate_file;
-use shinglefs_maintenance::repair_namespace;
+use shinglefs_maintenance::{check_filesystem, repair_namespace};
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::{Error, GroupId, NodeId};
 use shinglefs_recovery::{
@@ -21,6 +21,7 @@ use shinglefs_recovery::{
 };
 use shinglefs_rpc::RpcClient;
 
+use super::fsck::print_lost_ranges;
 use super::node_record::publish_node_record;
 use super::{fetch_status, format_table, list_up_nodes, wait_for_completion};
 use crate::admin::{AdminArguments, Connector};
@@ -248,7 +249,7 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
         }
         if plans.iter().any(|plan| plan.group != GroupId::ClusterMap) {
             print_line(
-                "The data of lost changes is erased. Files whose data was freed or cleaned since then fail with EIO.",
+                "The data of lost changes is erased. Files whose data was freed since then, or cleaned for lack of space, fail with EIO.",
             )?;
         }
         if !arguments.is_loss_accepted {
@@ -309,5 +310,15 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
     repair_result.context(
         "cannot make the shards agree; stop the applications, and run this command again",
     )?;
+    let is_outdated = |plan: &GroupPlan| {
+        plan.group != GroupId::ClusterMap
+            && matches!(plan.source, Source::Copy(..) | Source::File(..))
+    };
+    if plans.iter().any(is_outdated) {
+        match check_filesystem(&cluster).await {
+            Ok(report) => print_lost_ranges(&report)?,
+            Err(error) => eprintln!("warning: cannot list the unreadable files: {error}"),
+        }
+    }
     print_line("The metadata is recovered. `shinglefs fsck` lists the unreadable files.")
 }

@@ -11,7 +11,7 @@ use shinglefs_client::{Access, File, WritePosition};
 use shinglefs_protocol::{FileError, InodeId, Result};
 
 use super::Application;
-use crate::files::{generate_content, get_content_id, read_to_end};
+use crate::files::{generate_content, get_content_id, read_to_end, verify_credit};
 
 const MAX_RECORD_BYTES: usize = 3000;
 
@@ -57,7 +57,7 @@ impl Application {
         let file = self.client.open_file(log.inode, Access::ReadWrite).await?;
         let mut ids = Vec::new();
         let result = self.append_records(log, &file, &mut ids).await;
-        let close_result = file.close().await;
+        let close_result = verify_credit(file.close().await);
         let (refusal, mut state) = (Err(FileError::NoSpace.into()), log.state.lock());
         let results = [&result, &close_result];
         if results.iter().all(|result| result.is_ok()) {
@@ -80,7 +80,7 @@ impl Application {
             file.write(WritePosition::Append, &generate_content(id, length_bytes))
                 .await?;
             if self.generator.random_bool(0.3) {
-                file.flush().await?;
+                verify_credit(file.flush().await)?;
                 log.state.lock().durable_ids.extend(&*ids);
             }
         }

@@ -12,7 +12,7 @@ use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use tokio::time::sleep;
 
 use super::Application;
-use crate::files::{Path, create_path, find_inode, list_directory};
+use crate::files::{Path, create_path, find_inode, list_directory, verify_credit};
 
 const BURST_LENGTH: usize = 12;
 
@@ -58,7 +58,7 @@ impl Application {
                     entry
                         .seen_size_bytes
                         .fetch_max(attributes.size_bytes + 1, Relaxed);
-                    file.close().await?;
+                    verify_credit(file.close().await)?;
                 }
                 _ => sleep(self.generate_delay(10)).await,
             }

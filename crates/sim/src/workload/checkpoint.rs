@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use super::Application;
 use crate::files::{
     Path, describe_inode, generate_content, get_content_id, list_directory, open_path, read_file,
-    read_to_end, remove_path, write_file,
+    read_to_end, remove_path, verify_credit, write_file,
 };
 use crate::profile::choose_value;
 
@@ -164,7 +164,7 @@ impl Application {
                 }
             }
             if is_synced {
-                file.flush().await?;
+                verify_credit(file.flush().await)?;
             }
             let rename = self.client.rename_entry(RenameEntry {
                 source_parent: path.0,
@@ -180,7 +180,7 @@ impl Application {
         if result == Err(FileError::NoSpace.into()) {
             remove_path(&self.client, &path, false).await?;
         }
-        result.and(file.close().await)
+        result.and(verify_credit(file.close().await))
     }
 
     /// Opens and reads the file on its writer's client, repeatedly, while its writes commit.
@@ -193,7 +193,7 @@ impl Application {
                 let content = read_to_end(&reader, 50_000).await?;
                 // Bytes may be missing only together with a sticky error.
                 if size_bytes != expected.len() as u64 || content != expected {
-                    file.flush().await?;
+                    verify_credit(file.flush().await)?;
                     panic!(
                         "P5: the writer's client reads {} bytes of {inode} with size_bytes={size_bytes}, expected {} written bytes",
                         content.len(),
@@ -203,7 +203,7 @@ impl Application {
             }
             Ok(())
         };
-        tokio::try_join!(verify, file.flush()).map(drop)
+        tokio::try_join!(verify, async { verify_credit(file.flush().await) }).map(drop)
     }
 
     pub(super) async fn verify_slot(&mut self, slot: &Slot, read_delay: Duration) -> Result<()> {

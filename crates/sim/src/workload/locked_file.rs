@@ -14,7 +14,7 @@ use shinglefs_protocol::{InodeId, Result};
 use tokio::time::{Instant, sleep};
 
 use super::Application;
-use crate::files::{generate_content, read_to_end};
+use crate::files::{generate_content, read_to_end, verify_credit};
 use crate::profile::choose_value;
 
 const MAX_OFFSET: usize = 100_000;
@@ -150,7 +150,7 @@ impl LockedFile {
 async fn confirm_lock(file: &File) -> Result<()> {
     loop {
         let start_time = Instant::now();
-        file.flush().await?;
+        verify_credit(file.flush().await)?;
         if start_time.elapsed().is_zero() {
             return Ok(());
         }
@@ -178,7 +178,7 @@ impl Application {
             .open_file(model.inode, Access::ReadWrite)
             .await?;
         let result = self.modify_open_file(model, &file, change_count).await;
-        result.and(file.close().await)
+        result.and(verify_credit(file.close().await))
     }
 
     async fn modify_open_file(
@@ -246,7 +246,7 @@ impl Application {
                 );
             }
             if remaining_count == 0 || self.generator.random_bool(flush_probability) {
-                file.flush().await?;
+                verify_credit(file.flush().await)?;
                 assert!(
                     is_recorded,
                     "{inode} accepted {change:?} after its lock was lost"

@@ -29,7 +29,7 @@ use tokio::time::sleep;
 
 use self::conditions::Conditions;
 use crate::audit::Auditor;
-use crate::files::{Path, create_path, describe_inode, list_directory, remove_path};
+use crate::files::{Path, create_path, describe_inode, list_directory, remove_path, verify_credit};
 use crate::platform::observer::Observer;
 use crate::profile::{Profile, choose_value};
 
@@ -279,7 +279,12 @@ impl Application {
 
     /// That reports every write that the client has dropped since `start_ms`.
     async fn close_client(&self, start_ms: u64) {
-        if let Err(error) = self.client.close().await {
+        let mut result = self.client.close().await;
+        // A store to a mapped page has no credit before its write-back.
+        if !(self.model.profile.workloads).contains(&WorkloadKind::MappedFile) {
+            result = verify_credit(result);
+        }
+        if let Err(error) = result {
             self.check_error("closing the client", start_ms, &error)
                 .await;
         }

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::Application;
 use crate::files::{
     Path, create_path, describe_inode, find_inode, generate_content, read_file, read_to_end,
-    remove_path,
+    remove_path, verify_credit,
 };
 
 struct EntryState {
@@ -178,7 +178,7 @@ impl Application {
         sleep(unlinked_duration).await;
         file.write(WritePosition::At(head.len() as u64), tail)
             .await?;
-        file.flush().await?;
+        verify_credit(file.flush().await)?;
         assert_eq!(
             client.get_attributes(inode).await?.link_count,
             0,
@@ -188,6 +188,6 @@ impl Application {
             read_to_end(&file, 1 << 20).await? == content,
             "P5: the unlinked {inode} has wrong bytes"
         );
-        file.close().await
+        verify_credit(file.close().await)
     }
 }

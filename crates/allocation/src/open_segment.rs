@@ -41,7 +41,7 @@ pub(crate) enum Phase {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Condition {
     Healthy,
-    /// It has stalled or has an avoided drive, and is used only if no healthy one can be opened.
+    /// It has stalled, or has a gap or an avoided drive, and is used only if no healthy one can be opened.
     Impaired,
     /// A node is down or in maintenance.
     Unavailable,
@@ -60,6 +60,8 @@ pub(crate) struct OpenSegment {
     pub use_time: Instant,
     granted_block_count: u32,
     durable_block_count: u32,
+    /// A drive has reported that it lacks a block before this one.
+    gap_end_block: u32,
     open_time: Instant,
     min_seal_time: Instant,
     /// When the backlog last fell or was empty.
@@ -82,6 +84,7 @@ impl OpenSegment {
             use_time: now,
             granted_block_count: 0,
             durable_block_count: 0,
+            gap_end_block: 0,
             open_time: now,
             min_seal_time: now,
             progress_time: now,
@@ -189,6 +192,11 @@ impl OpenSegment {
         }
     }
 
+    /// Makes the segment impaired until the blocks before `end_block` are durable.
+    pub fn record_gap(&mut self, end_block: u32) {
+        self.gap_end_block = (self.gap_end_block).max(end_block.min(self.granted_block_count));
+    }
+
     /// Stops the grants until a fence, because a stripe may be missing from some columns.
     pub fn require_fence(&mut self, now: Instant) {
         self.durable_block_count = self.granted_block_count;
@@ -225,7 +233,7 @@ impl OpenSegment {
         } else if block_counts.len() < results.len() {
             self.phase = Phase::Unfenced(context.now + FENCE_RETRY_INTERVAL);
         } else {
-            self.phase = Phase::Writable;
+            (self.phase, self.gap_end_block) = (Phase::Writable, 0);
             (self.granted_block_count, self.durable_block_count) =
                 (block_counts[0], block_counts[0]);
         }
@@ -238,6 +246,7 @@ impl OpenSegment {
             self.progress_time = now;
         }
         let is_impaired = now >= self.progress_time + STALL_TIMEOUT
+            || self.durable_block_count < self.gap_end_block
             || self
                 .layout
                 .list_drives()

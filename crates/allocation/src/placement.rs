@@ -202,7 +202,9 @@ impl Placer {
 
     /// The drives of a node mostly fail together, so a fault of one makes all of them suspect.
     pub fn record_lag(&mut self, lag: &Lag, stream: Stream, now: Instant) {
-        let (Lag::Faulty(drives) | Lag::Unexplained(drives)) = lag;
+        let (Lag::Faulty(drives) | Lag::Unexplained(drives)) = lag else {
+            return;
+        };
         for &drive in drives.iter().take(PARITY_COLUMN_COUNT) {
             match lag {
                 Lag::Faulty(_) if !self.usage.slow_drives.contains(&drive) => {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use shinglefs_protocol::cluster::AllocationReport;
 use shinglefs_protocol::drive::AllocationClass;
-use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe, ReserveSpace};
+use shinglefs_protocol::grant::{
+    GrantEvent, GrantId, GrantStripe, GrantedStripe, Lag, ReserveSpace,
+};
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{
     BLOCK_PAYLOAD_BYTES, Error, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result,
@@ -125,6 +127,9 @@ impl Pool {
         }
         let now = context.now;
         if let Some(lag) = &request.lag {
+            if let Lag::Gap(address) = lag {
+                self.segments.record_gap(*address);
+            }
             context.placer.record_lag(lag, self.stream, now);
             self.segments.update_conditions(context);
         }

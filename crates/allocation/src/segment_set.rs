@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe};
-use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream};
+use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream, StripeAddress};
 use shinglefs_protocol::{
     Error, LeaseEpoch, NodeId, PARITY_COLUMN_COUNT, Result, SegmentId, SessionId,
 };
@@ -247,6 +247,13 @@ impl SegmentSet {
         if results.iter().any(Result::is_err) {
             self.update_conditions(context);
         }
+    }
+
+    /// Takes effect with the next [`Self::update_conditions`].
+    pub fn record_gap(&mut self, address: StripeAddress) {
+        self.change_segment(address.segment, |segment| {
+            segment.record_gap(address.first_block)
+        });
     }
 
     pub fn has_grant(&self, id: GrantId) -> bool {

@@ -16,7 +16,7 @@ use crate::hosts::HostGroup;
 use crate::parallel::{Progress, StopFlag, run_threads};
 use crate::settings::Settings;
 use crate::shape::{Shape, Workload};
-use crate::slowest_rank::{SlowestRank, measure_longest_stall};
+use crate::slowest_rank::{SlowestRank, Step, measure_longest_stall, read_wait_history};
 
 const RECENT_COUNT: i64 = 3;
 const MILESTONE_INTERVAL: i64 = 5;
@@ -163,13 +163,13 @@ impl<'a> CheckpointStore<'a> {
             .collect()
     }
 
-    fn get_writer_root(&self, checkpoint: &Checkpoint, id: RankId) -> &Path {
+    fn get_writer_root(&self, checkpoint: &Checkpoint, id: RankId) -> &'a Path {
         let roots = &self.mounts.savers;
         &roots[self.get_local_mount(checkpoint, id) % roots.len()]
     }
 
     /// A mount that did not write the files of rank `id`.
-    fn get_reader_root(&self, checkpoint: &Checkpoint, id: RankId) -> &Path {
+    fn get_reader_root(&self, checkpoint: &Checkpoint, id: RankId) -> &'a Path {
         match self.mounts.savers.as_slice() {
             [_] => &self.mounts.churn[0],
             roots => &roots[(self.get_local_mount(checkpoint, id) + 1) % roots.len()],
@@ -188,15 +188,16 @@ impl<'a> CheckpointStore<'a> {
         .map(drop)
     }
 
-    /// Each rank runs `prepare`, waits for the barrier and its start time, runs `measure`, waits
-    /// for this host's other ranks, and runs `finish`. `measure` returns the seconds from the
+    /// Each rank runs `prepare`, which returns its mount, waits for the barrier and its start time, runs
+    /// `measure`, waits for this host's other ranks, and runs `finish`. `measure` returns the seconds from the
     /// barrier to the end of each step. Returns the maxima of all hosts, the time of each job, and
     /// the slowest rank.
     fn measure_ranks<T, const STEP_COUNT: usize>(
         &self,
         checkpoint: &Checkpoint,
         on_start: StartHook,
-        prepare: impl Fn(RankId) -> T + Sync,
+        steps: [Step; STEP_COUNT],
+        prepare: impl Fn(RankId) -> (&'a Path, T) + Sync,
         measure: impl Fn(&mut T, Instant) -> Result<[f64; STEP_COUNT]> + Sync,
         finish: impl Fn(T) -> Result<()> + Sync,
     ) -> Result<([f64; STEP_COUNT], Vec<f64>, SlowestRank)> {
@@ -205,7 +206,7 @@ impl<'a> CheckpointStore<'a> {
             (Barrier::new(ranks.len() + 1), Barrier::new(ranks.len()));
         let (start, end_flag) = (OnceLock::<Instant>::new(), StopFlag::default());
         let run_rank = |index: usize| {
-            let mut state = prepare(ranks[index]);
+            let (root, mut state) = prepare(ranks[index]);
             start_barrier.wait();
             let start = *start.wait();
             let delay = Duration::from_secs_f64(checkpoint.get_rank(ranks[index]).start_seconds);
@@ -214,7 +215,7 @@ impl<'a> CheckpointStore<'a> {
             // Verifying or unmapping the content would delay the other ranks.
             end_barrier.wait();
             end_flag.set();
-            times.and_then(|times| finish(state).map(|()| times))
+            times.and_then(|times| finish(state).map(|()| (root, times)))
         };
         let (times, host_stall) = std::thread::scope(|scope| {
             let stall_probe = scope.spawn(|| measure_longest_stall(*start.wait(), &end_flag));
@@ -236,15 +237,27 @@ impl<'a> CheckpointStore<'a> {
             let host_stall = stall_probe.join().expect("the probe panicked");
             hook_result.and(times).map(|times| (times, host_stall))
         })?;
-        let slowest_rank =
+        let (roots, times): (Vec<_>, Vec<_>) = times.into_iter().unzip();
+        let mut slowest_rank =
             SlowestRank::select_from(ranks.iter().zip(&times).map(|(&id, times)| SlowestRank {
                 job: id.job,
                 rank: id.index,
                 mount: checkpoint.get_rank(id).mount,
                 host: self.settings.hosts.host_index,
                 step_seconds: times.to_vec(),
+                steps: Vec::new(),
                 host_stall_seconds: host_stall.as_secs_f64(),
             }));
+        if let Some(rank) = &mut slowest_rank {
+            let index = (ranks.iter()).position(|id| (id.job, id.index) == (rank.job, rank.rank));
+            let root = roots[index.expect("the rank is local")];
+            let neighbors = (0..ranks.len())
+                .filter(|&index| (ranks[index].job, roots[index]) == (rank.job, root));
+            let neighbor_seconds = Vec::from_iter(neighbors.map(|index| &times[index][..]));
+            let (history, read_time) = read_wait_history(root);
+            let history_seconds = (read_time - *start.wait()).as_secs_f64();
+            rank.explain_steps(&steps, &neighbor_seconds, &history, history_seconds);
+        }
         let jobs = &checkpoint.workload.jobs;
         let mut job_times = vec![vec![0.0; STEP_COUNT]; jobs.len()];
         for (id, times) in ranks.iter().zip(times) {
@@ -285,12 +298,11 @@ impl<'a> CheckpointStore<'a> {
     pub fn save_checkpoint(&mut self, on_start: StartHook) -> Result<SaveTimes> {
         self.create_next_directories()?;
         let checkpoint = self.next.clone();
-        let generate_parts = |id: RankId| -> Vec<_> {
-            let directory =
-                checkpoint.get_save_directory(self.get_writer_root(&checkpoint, id), id.job);
-            (checkpoint.list_parts(&directory, id).into_iter())
-                .map(|part| (part.spec.generate_content(), part))
-                .collect()
+        let generate_parts = |id: RankId| {
+            let root = self.get_writer_root(&checkpoint, id);
+            let parts = checkpoint.list_parts(&checkpoint.get_save_directory(root, id.job), id);
+            let parts = (parts.into_iter()).map(|part| (part.spec.generate_content(), part));
+            (root, Vec::from_iter(parts))
         };
         let (
             [create_seconds, write_seconds, fsync_seconds, rename_seconds],
@@ -299,6 +311,16 @@ impl<'a> CheckpointStore<'a> {
         ) = self.measure_ranks(
             &checkpoint,
             on_start,
+            [
+                ("create", true),
+                ("write", false),
+                ("fsync", false),
+                ("rename", true),
+            ]
+            .map(|(name, locks_directory)| Step {
+                name,
+                locks_directory,
+            }),
             generate_parts,
             |parts, start| {
                 parts.iter().try_fold([0.0; 4], |_, (content, part)| {
@@ -394,11 +416,11 @@ impl<'a> CheckpointStore<'a> {
     pub fn restore_latest(&self, slice_count: usize, on_start: StartHook) -> Result<RestoreTimes> {
         let checkpoint = self.get_latest();
         let shared_count = usize::from(self.shared_file_number == Some(checkpoint.number));
-        let allocate_slices = |id| -> Vec<_> {
+        let allocate_slices = |id| {
             let root = self.get_reader_root(checkpoint, id);
             let spec = self.get_shared_spec(root);
             let range = 0..spec.size_bytes;
-            (std::iter::once((spec.into(), range)).take(shared_count))
+            let slices = (std::iter::once((spec.into(), range)).take(shared_count))
                 .chain(checkpoint.list_slices(root, id, slice_count))
                 // A nonzero value faults the pages in before the barrier.
                 .map(|(part, range)| {
@@ -407,13 +429,17 @@ impl<'a> CheckpointStore<'a> {
                         range.start,
                         vec![1; (range.end - range.start) as usize],
                     )
-                })
-                .collect()
+                });
+            (root, Vec::from_iter(slices))
         };
         let ([first_file_seconds, rank_file_seconds], job_seconds, slowest_rank) = self
             .measure_ranks(
                 checkpoint,
                 on_start,
+                ["first file", "other files"].map(|name| Step {
+                    name,
+                    locks_directory: false,
+                }),
                 allocate_slices,
                 |slices, start| {
                     let mut end_seconds = Vec::new();

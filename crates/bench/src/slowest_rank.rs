@@ -1,14 +1,35 @@
-//! Explains a round's time: which rank ended last, when its steps ended, and whether its host ran.
+//! Explains a round's time: which rank ended last, what its steps waited for, and whether its host ran.
 
 use std::fmt;
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use shinglefs_protocol::activity::wait_history::{WAIT_HISTORY_XATTR, WaitHistory, WaitTimes};
+use shinglefs_protocol::codec;
 
 use crate::parallel::StopFlag;
 
 const STALL_PROBE_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_XATTR_BYTES: usize = 64 << 10;
+
+/// A series of calls that every rank makes.
+pub struct Step {
+    pub name: &'static str,
+    /// Whether the kernel runs it under the lock of the directory.
+    pub locks_directory: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StepTimes {
+    pub name: String,
+    pub seconds: f64,
+    /// Until the previous holder of the directory's lock on this mount had ended its call.
+    pub kernel_lock_seconds: f64,
+    /// Of the whole mount, so they include what that holder waited for.
+    pub waits: WaitTimes,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SlowestRank {
@@ -19,11 +40,53 @@ pub struct SlowestRank {
     pub host: usize,
     /// From the barrier to the end of each step of the rank's last file.
     pub step_seconds: Vec<f64>,
+    /// Empty until [`Self::explain_steps`].
+    pub steps: Vec<StepTimes>,
     /// From [`measure_longest_stall`], on the rank's host.
     pub host_stall_seconds: f64,
 }
 
+/// Returns the history of the mount at `root`, and the time to which its ages refer. Another filesystem
+/// has an empty one.
+pub fn read_wait_history(root: &Path) -> (WaitHistory, Instant) {
+    let mut buffer = vec![0; MAX_XATTR_BYTES];
+    let result = rustix::fs::getxattr(root, WAIT_HISTORY_XATTR, &mut buffer[..]);
+    let reply_time = Instant::now();
+    let history = result
+        .ok()
+        .and_then(|length| codec::decode(&buffer[..length]).ok());
+    (history.unwrap_or_default(), reply_time)
+}
+
 impl SlowestRank {
+    /// `neighbor_seconds` has the `step_seconds` of the job's ranks on the same mount. `history` was read
+    /// `history_seconds` after the barrier.
+    pub fn explain_steps(
+        &mut self,
+        steps: &[Step],
+        neighbor_seconds: &[&[f64]],
+        history: &WaitHistory,
+        history_seconds: f64,
+    ) {
+        let lock_ends = Vec::from_iter(neighbor_seconds.iter().flat_map(|seconds| {
+            let ends = steps.iter().zip(*seconds);
+            ends.filter_map(|(step, &end)| step.locks_directory.then_some(end))
+        }));
+        let get_age = |seconds: f64| Duration::from_secs_f64((history_seconds - seconds).max(0.0));
+        let mut start = 0.0;
+        for (step, &end) in steps.iter().zip(&self.step_seconds) {
+            let earlier_ends =
+                (lock_ends.iter().copied()).filter(|other| step.locks_directory && *other < end);
+            self.steps.push(StepTimes {
+                name: step.name.to_owned(),
+                seconds: end - start,
+                kernel_lock_seconds: earlier_ends.fold(start, f64::max) - start,
+                waits: history.sum_waits(get_age(start), get_age(end)),
+            });
+            start = end;
+        }
+    }
+
     /// Returns the rank whose last step ended last.
     pub fn select_from(ranks: impl Iterator<Item = Self>) -> Option<Self> {
         let get_end_seconds = |rank: &Self| rank.step_seconds.last().copied().unwrap_or(0.0);
@@ -33,10 +96,32 @@ impl SlowestRank {
 
 impl fmt::Display for SlowestRank {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            rank,
+            job,
+            mount,
+            host,
+            ..
+        } = self;
         write!(
             formatter,
-            "slowest rank {} of job {} on mount {}: steps ended at {:.3?}, host {} stalled {:.3} s",
-            self.rank, self.job, self.mount, self.step_seconds, self.host, self.host_stall_seconds
+            "slowest rank {rank} of job {job} on mount {mount}:"
+        )?;
+        for step in &self.steps {
+            write!(formatter, " {} {:.3}", step.name, step.seconds)?;
+            let lock_part = (step.kernel_lock_seconds >= 0.005)
+                .then(|| format!("kernel lock {:.2}", step.kernel_lock_seconds));
+            match Vec::from_iter(lock_part.into_iter().chain(step.waits.list_descriptions()))
+                .as_slice()
+            {
+                [] => write!(formatter, ",")?,
+                parts => write!(formatter, " ({}),", parts.join(", "))?,
+            }
+        }
+        write!(
+            formatter,
+            " host {host} stalled {:.3} s",
+            self.host_stall_seconds
         )
     }
 }
@@ -56,19 +141,45 @@ pub fn measure_longest_stall(start: Instant, stop: &StopFlag) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use shinglefs_protocol::activity::wait_history::WaitKind;
+
     use super::*;
 
-    #[test]
-    fn selection_compares_only_the_last_step() {
-        let ranks = [[0.9, 1.0], [0.1, 2.0], [0.5, 1.5]].into_iter().enumerate();
-        let ranks = ranks.map(|(rank, step_seconds)| SlowestRank {
+    fn create_rank((rank, step_seconds): (usize, [f64; 2])) -> SlowestRank {
+        SlowestRank {
             job: 0,
             rank,
             mount: 0,
             host: 0,
             step_seconds: step_seconds.to_vec(),
+            steps: Vec::new(),
             host_stall_seconds: 0.0,
+        }
+    }
+
+    #[test]
+    fn each_step_has_its_lock_time_and_its_part_of_the_waits() {
+        let steps = [("create", true), ("fsync", false)].map(|(name, locks_directory)| Step {
+            name,
+            locks_directory,
         });
+        let history = WaitHistory([(WaitKind::Drive, vec![(2_500_000, 1_250_000)])].into());
+        let mut rank = create_rank((7, [1.0, 2.0]));
+        rank.explain_steps(
+            &steps,
+            &[&[0.25, 0.875], &[0.75, 1.5], &[1.0, 2.0]],
+            &history,
+            3.0,
+        );
+        let expected = "slowest rank 7 of job 0 on mount 0: create 1.000 (kernel lock 0.75, drives 0.50), \
+                        fsync 1.000 (drives 0.75), host 0 stalled 0.000 s";
+        assert_eq!(rank.to_string(), expected);
+    }
+
+    #[test]
+    fn selection_compares_only_the_last_step() {
+        let ranks = [[0.9, 1.0], [0.1, 2.0], [0.5, 1.5]].into_iter().enumerate();
+        let ranks = ranks.map(create_rank);
         assert_eq!(SlowestRank::select_from(ranks).unwrap().rank, 1);
     }
 

@@ -81,6 +81,7 @@ impl ActivityRecorder {
             tracing::warn!(
                 duration = ?flush.start_time.elapsed(),
                 longest_wait = find_wait(flush.start_time).map(|wait| wait.describe_in(&self.cluster.get_map())),
+                wait_seconds = Vec::from_iter(self.waits.sum_waits(flush.start_time).list_descriptions()).join(", "),
                 directory = flush.directory_path,
                 inode = flush.inode.0,
                 uid = flush.uid,
@@ -95,18 +96,26 @@ impl ActivityRecorder {
             duration: flush.first_write_time.elapsed(),
             age: Duration::ZERO,
             longest_wait: find_wait(flush.first_write_time),
+            wait_times: self.waits.sum_waits(flush.first_write_time),
         };
         self.interval.lock().bursts.add_burst(burst, Instant::now());
     }
 
+    pub fn waits(&self) -> &WaitLog {
+        &self.waits
+    }
+
     pub async fn send_reports(&self, identity: &MountIdentity) -> Infallible {
-        loop {
-            sleep(
-                self.send_report(identity, false)
-                    .await
-                    .unwrap_or(RETRY_DELAY),
-            )
-            .await;
+        let send_reports = async {
+            loop {
+                let delay = self.send_report(identity, false).await;
+                sleep(delay.unwrap_or(RETRY_DELAY)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            never = self.waits.record_stalls() => never,
+            never = send_reports => never,
         }
     }
 

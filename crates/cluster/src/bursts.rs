@@ -39,7 +39,9 @@ impl BurstTable {
             && key.1 - other.duration <= end_time + MAX_PAUSE
         {
             start_time = start_time.min(key.1 - other.duration);
-            end_time = end_time.max(key.1);
+            if key.1 > end_time {
+                (end_time, burst.wait_times) = (key.1, other.wait_times.clone());
+            }
             burst.size_bytes = burst.size_bytes.saturating_add(other.size_bytes);
             burst.longest_wait = burst.longest_wait.max(other.longest_wait);
             self.bursts.remove(&key);
@@ -89,6 +91,7 @@ mod tests {
             duration: Duration::from_secs(duration_seconds),
             age: Duration::from_secs(age_seconds),
             longest_wait: None,
+            wait_times: Default::default(),
         }
     }
 

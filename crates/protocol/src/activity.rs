@@ -2,6 +2,8 @@
 //!
 //! Reports are soft state of the map leader. One that fails is not sent again.
 
+pub mod wait_history;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::ClusterMap;
 use crate::file::{Attributes, FileLock};
 use crate::version::BinaryVersion;
-use crate::{DriveId, InodeId, ShardId, define_queries, define_requests};
+use crate::{DriveId, InodeId, SegmentId, ShardId, define_queries, define_requests};
+use wait_history::{WaitKind, WaitTimes};
 
 /// The upper bounds of a latency histogram's buckets. One further bucket has none.
 pub const LATENCY_BOUNDS_SECONDS: [f64; 9] =
@@ -105,7 +108,12 @@ impl OperationTable {
 pub enum WaitCause {
     Space,
     Drive(DriveId),
+    /// For a commit.
     Shard(ShardId),
+    /// For a stripe or for credit.
+    Grant(ShardId),
+    /// For an earlier stripe of the segment.
+    Gap(SegmentId),
 }
 
 /// One step of making bytes durable. Waits are ordered by their duration.
@@ -116,10 +124,21 @@ pub struct Wait {
 }
 
 impl WaitCause {
+    pub fn get_kind(self) -> WaitKind {
+        match self {
+            Self::Space => WaitKind::Space,
+            Self::Drive(_) => WaitKind::Drive,
+            Self::Shard(_) => WaitKind::Commit,
+            Self::Grant(_) => WaitKind::Grant,
+            Self::Gap(_) => WaitKind::Gap,
+        }
+    }
+
     pub fn describe_in(self, map: &ClusterMap) -> String {
         match self {
             Self::Space => "space".to_owned(),
-            Self::Shard(shard) => shard.to_string(),
+            Self::Shard(shard) | Self::Grant(shard) => shard.to_string(),
+            Self::Gap(segment) => format!("a missing stripe of {segment}"),
             Self::Drive(drive) => match map.find_drive_node(drive) {
                 Some((node, _)) => format!("{drive} of {node}"),
                 None => drive.to_string(),
@@ -146,6 +165,8 @@ pub struct WriteBurst {
     /// The time since its end.
     pub age: Duration,
     pub longest_wait: Option<Wait>,
+    /// Of the mount whose flush ended last, since the first write to that file.
+    pub wait_times: WaitTimes,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

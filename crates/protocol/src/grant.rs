@@ -44,13 +44,15 @@ pub struct BurstSize {
     pub unsent_bytes: u64,
 }
 
-/// The drives that delay the first copy of a stripe.
+/// What delays the first copy of a stripe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Lag {
-    /// They are slow, or their nodes are silent.
+    /// These drives are slow, or their nodes are silent.
     Faulty(Vec<DriveId>),
-    /// They may only be busy. Empty if there are more than two.
+    /// These drives may only be busy. Empty if there are more than two.
     Unexplained(Vec<DriveId>),
+    /// Blocks before this address, which is that of the first copy, have not reached a drive.
+    Gap(StripeAddress),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

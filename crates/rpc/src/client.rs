@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use shinglefs_protocol::{Address, Error, Request, Result, Role, TrafficClass, codec};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
@@ -161,6 +161,18 @@ impl RpcClient {
         payload: Vec<Bytes>,
         timeout: Duration,
     ) -> Result<(R::Response, Bytes)> {
+        (self.call_with_notices(address, request, payload, timeout, None)).await
+    }
+
+    /// Like [`Self::call_with_payload`]. Each [notice](crate::NoticeSender) of the handler notifies `notices`.
+    pub async fn call_with_notices<R: Request>(
+        &self,
+        address: &Address,
+        request: &R,
+        payload: Vec<Bytes>,
+        timeout: Duration,
+        notices: Option<Arc<Notify>>,
+    ) -> Result<(R::Response, Bytes)> {
         self.check_precondition()?;
         let relays = self.relays.as_deref();
         let relay = relays.and_then(|relays| relays.get_relay(address));
@@ -172,7 +184,7 @@ impl RpcClient {
             }
             let frame = Frame::encode(R::METHOD, FrameKind::Request, request, payload)?;
             channel
-                .exchange_frames(frame, R::IS_POINT_READ, timeout)
+                .exchange_frames(frame, R::IS_POINT_READ, timeout, notices)
                 .await
         };
         let wait_for_other_path = async {
@@ -251,9 +263,10 @@ impl Channel {
         mut frame: Frame,
         is_point_read: bool,
         timeout: Duration,
+        notices: Option<Arc<Notify>>,
     ) -> Reply {
         frame.header.max_version = frame.header.max_version.min(self.get_max_version());
-        let (_guard, mut receiver) = self.calls.start_call(frame, is_point_read)?;
+        let (_guard, mut receiver) = self.calls.start_call(frame, is_point_read, notices)?;
         self.calls.send_loop.wake();
         let mut remaining = timeout;
         loop {
@@ -286,7 +299,8 @@ struct CallTable {
 struct CallState {
     next_call_id: u64,
     unsent_frames: BTreeMap<u64, Frame>,
-    reply_senders: BTreeMap<u64, oneshot::Sender<Reply>>,
+    /// Each with the receiver of its notices.
+    reply_senders: BTreeMap<u64, (oneshot::Sender<Reply>, Option<Arc<Notify>>)>,
     /// The start of the earliest call that was sent and abandoned with nothing received since.
     abandoned_call: Option<CallStart>,
     failure: Option<Error>,
@@ -319,6 +333,7 @@ impl CallTable {
         &self,
         mut frame: Frame,
         is_point_read: bool,
+        notices: Option<Arc<Notify>>,
     ) -> Result<(CallGuard<'_>, oneshot::Receiver<Reply>)> {
         let start = self.create_call_start();
         let (sender, receiver) = oneshot::channel();
@@ -330,7 +345,7 @@ impl CallTable {
         state.next_call_id += 1;
         frame.header.call_id = call_id;
         state.unsent_frames.insert(call_id, frame);
-        state.reply_senders.insert(call_id, sender);
+        state.reply_senders.insert(call_id, (sender, notices));
         if is_point_read {
             state.point_read_ids.push_back(call_id);
         } else {
@@ -433,7 +448,7 @@ impl CallTable {
         }
         let sender = state.reply_senders.remove(&call_id);
         drop(state);
-        if let Some(sender) = sender {
+        if let Some((sender, _)) = sender {
             let _ = sender.send(reply);
         }
     }
@@ -441,7 +456,7 @@ impl CallTable {
     fn fail_calls(&self, failure: Error) {
         let mut state = self.state.lock();
         state.unsent_frames.clear();
-        while let Some((_, sender)) = state.reply_senders.pop_first() {
+        while let Some((_, (sender, _))) = state.reply_senders.pop_first() {
             let _ = sender.send(Err(failure.clone()));
         }
         state.failure = Some(failure);
@@ -554,6 +569,13 @@ async fn receive_responses(
             FrameKind::Error => codec::decode(&body).and_then(Err),
             FrameKind::Progress => {
                 calls.record_progress(LinkDirection::Outgoing, address);
+                continue;
+            }
+            FrameKind::Notice => {
+                let state = calls.state.lock();
+                if let Some((_, Some(notices))) = state.reply_senders.get(&header.call_id) {
+                    notices.notify_one();
+                }
                 continue;
             }
             FrameKind::Request => {

@@ -40,6 +40,8 @@ pub(crate) enum FrameKind {
     Error = 3,
     /// Tells the caller that its payloads are arriving, and keep the connection busy. It ends no call.
     Progress = 4,
+    /// See [`crate::NoticeSender`].
+    Notice = 5,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +76,7 @@ impl Header {
                 2 => FrameKind::Response,
                 3 => FrameKind::Error,
                 4 => FrameKind::Progress,
+                5 => FrameKind::Notice,
                 kind => return Err(create_protocol_error(format!("unknown frame kind {kind}"))),
             },
             max_version: input.get_u16_le(),

@@ -235,7 +235,7 @@ pub(crate) async fn relay_call<R: Request>(
         Role::Node => NodeRelayRequest::METHOD,
     };
     let frame = Frame::encode(method, FrameKind::Request, &call, payload)?;
-    let (body, payload) = channel.exchange_frames(frame, false, timeout).await?;
+    let (body, payload) = channel.exchange_frames(frame, false, timeout, None).await?;
     Ok((codec::decode(&body)?, payload))
 }
 
@@ -280,7 +280,9 @@ impl Router {
                 let mut frame =
                     Frame::from_encoded_request(call.method, &call.body, vec![payload])?;
                 frame.header.max_version = call.max_version;
-                let (body, payload) = channel?.exchange_frames(frame, false, call.timeout).await?;
+                let (body, payload) = channel?
+                    .exchange_frames(frame, false, call.timeout, None)
+                    .await?;
                 Ok((body, vec![payload]))
             }
         });

@@ -7,10 +7,11 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use shinglefs_protocol::{Error, Request, Result, Role, TrafficClass, codec};
 
-use crate::VersionPolicy;
 use crate::frame::{Frame, FrameKind};
+use crate::{NoticeSender, VersionPolicy};
 
-type Handler = dyn Fn(&[u8], Bytes) -> Result<BoxFuture<'static, Result<Frame>>> + Send + Sync;
+type Handler =
+    dyn Fn(&[u8], Bytes, NoticeSender) -> Result<BoxFuture<'static, Result<Frame>>> + Send + Sync;
 
 pub(crate) struct Route {
     pub request_name: &'static str,
@@ -50,9 +51,19 @@ impl Router {
 
     /// Like [`Self::add`], for a handler that receives and returns a payload.
     pub fn add_with_payload<R: Request>(&mut self, handler: impl HandleWithPayload<R>) {
+        self.add_with_notices(move |request: R, payload, _| handler(request, payload));
+    }
+
+    /// Like [`Self::add_with_payload`], for a handler that can report that it is blocked.
+    pub fn add_with_notices<R: Request, F>(
+        &mut self,
+        handler: impl Fn(R, Bytes, NoticeSender) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<(R::Response, Vec<Bytes>)>> + Send + 'static,
+    {
         let request_name = std::any::type_name::<R>();
-        let handler = Box::new(move |body: &[u8], payload| {
-            let response = handler(codec::decode(body)?, payload).map(|result| {
+        let handler = Box::new(move |body: &[u8], payload, notices| {
+            let response = handler(codec::decode(body)?, payload, notices).map(|result| {
                 let (response, payload) = result?;
                 Frame::encode(R::METHOD, FrameKind::Response, &response, payload)
             });
@@ -85,8 +96,9 @@ impl Router {
     ) {
         for (method, mut route) in std::mem::take(&mut self.routes) {
             let (check, handler) = (check.clone(), route.handler);
-            route.handler =
-                Box::new(move |body, payload| check().and_then(|()| handler(body, payload)));
+            route.handler = Box::new(move |body, payload, notices| {
+                check().and_then(|()| handler(body, payload, notices))
+            });
             self.routes.insert(method, route);
         }
     }

@@ -24,7 +24,7 @@ use crate::admission::{ConnectionBudgets, Reservation, ServerBudgets};
 use crate::frame::{Batch, Frame, FrameKind, FrameReader, Header, create_protocol_error};
 use crate::link::RateLimit;
 use crate::versions::VersionOffer;
-use crate::{Handshake, Listener, Router};
+use crate::{Handshake, Listener, NoticeSender, Router};
 
 /// Two for each of as many mounts as a shard has sessions.
 const MAX_CONNECTION_COUNT: usize = 131_072;
@@ -70,7 +70,7 @@ struct Service {
 }
 
 /// A response and the reservation that is released once it is sent.
-type QueuedResponse = (Frame, Option<Reservation>);
+pub(crate) type QueuedResponse = (Frame, Option<Reservation>);
 
 async fn accept_connections(mut listener: Box<dyn Listener>, service: Arc<Service>) {
     let mut connections = JoinSet::new();
@@ -190,7 +190,8 @@ impl Dispatcher<'_> {
         };
         let (body, payload) = reader.read_content(&header, report_progress).await?;
         tracing::trace!(request_type = route.request_name);
-        Ok((route.handler)(&body, payload).map(|handler| {
+        let notices = NoticeSender::new(&self.responses, header);
+        Ok((route.handler)(&body, payload, notices).map(|handler| {
             let responses = self.responses.clone();
             let budget = self.budgets.responses.clone();
             let respond = async move {

@@ -1,6 +1,7 @@
 //! Encodes one granted stripe and appends its cells to the segment's columns.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{AppendBlocks, IoClass};
 use shinglefs_protocol::grant::{GrantedStripe, Lag};
 use shinglefs_protocol::{DriveId, Error, PARITY_COLUMN_COUNT};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::drive_caller::{DriveCaller, PROBE_INTERVAL};
@@ -23,7 +24,7 @@ use crate::link_window::TransferPermit;
 /// An append outlasts a pause of its node that is shorter than this, and the segment then continues.
 /// A hedge serves the writer meanwhile.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(15);
-/// If all columns take this many times `max_lag`, an earlier stripe of the segment is probably missing.
+/// If all columns take this many times `max_lag`, the append is late without any report of a gap.
 const GAP_LAG_FACTOR: u32 = 4;
 /// A saturated link explains this delay after a cell has entered its socket's buffer.
 const SATURATED_LINK_MAX_LAG: Duration = Duration::from_secs(10);
@@ -63,8 +64,8 @@ fn track_payload(payload: &mut Vec<Bytes>) -> oneshot::Receiver<()> {
 }
 
 /// Returns the stripe once every column is durable.
-/// Sends to `late` if a column waits for a faulty drive, or the last two trail the others by `max_lag`
-/// and by their own time.
+/// Sends to `late` if a column waits for a faulty drive or for another stripe, or the last two trail the
+/// others by `max_lag` and by their own time.
 ///
 /// This must run to completion, because the segment's later stripes wait for its blocks.
 pub(crate) async fn append_stripe(
@@ -98,6 +99,7 @@ pub(crate) async fn append_stripe(
     drop(buffers);
     let mut unsent_cells = FuturesUnordered::from_iter(cells.iter_mut().map(track_payload));
     let mut outstanding = BTreeSet::from_iter(layout.list_drives());
+    let gap_notices = Arc::new(Notify::new());
     let append_cell = async |(location, cell)| {
         let request = AppendBlocks {
             location,
@@ -109,7 +111,13 @@ pub(crate) async fn append_stripe(
         (
             drive,
             cluster
-                .call_drive(drive, &request, cell, APPEND_TIMEOUT)
+                .call_drive_with_notices(
+                    drive,
+                    &request,
+                    cell,
+                    APPEND_TIMEOUT,
+                    Some(gap_notices.clone()),
+                )
                 .await,
         )
     };
@@ -118,7 +126,7 @@ pub(crate) async fn append_stripe(
     let (start_time, mut late, mut maps) = (Instant::now(), Some(late), cluster.watch_map());
     let mut late_time = start_time + GAP_LAG_FACTOR * max_lag;
     let mut send_time = start_time;
-    let wait = guard.begin_drive_wait();
+    let mut wait = Some(guard.begin_drive_wait());
     let (mut check_time, mut probes) = (start_time + PROBE_INTERVAL, FuturesUnordered::new());
     let (drive, error) = loop {
         tokio::select! {
@@ -131,7 +139,9 @@ pub(crate) async fn append_stripe(
                 }
                 Some((drive, Ok(_))) => {
                     outstanding.remove(&drive);
-                    wait.set_cause(WaitCause::Drive(*outstanding.first().unwrap_or(&drive)));
+                    if let Some(wait) = &wait {
+                        wait.set_cause(WaitCause::Drive(*outstanding.first().unwrap_or(&drive)));
+                    }
                     drives.record_reply(drive);
                     if outstanding.len() == PARITY_COLUMN_COUNT {
                         if let Some(permit) = transfer_permit.take() {
@@ -148,6 +158,17 @@ pub(crate) async fn append_stripe(
             Some(_) = unsent_cells.next() => {
                 send_time = Instant::now();
                 send_permit.take_if(|_| unsent_cells.len() <= PARITY_COLUMN_COUNT);
+            }
+            () = gap_notices.notified(), if late.is_some() && class <= IoClass::Write => {
+                // The earlier stripe may need as long for its link as this one did.
+                let is_overdue = unsent_cells.is_empty() && send_time.elapsed() >= send_time - start_time;
+                if is_overdue && !drives.is_link_saturated() {
+                    transfer_permit = None;
+                    if let Some(wait) = wait.take() {
+                        wait.set_cause(WaitCause::Gap(layout.id));
+                    }
+                    late.take().map(|late| late.send(Lateness { elapsed: start_time.elapsed(), lag: Lag::Gap(address) }));
+                }
             }
             Some(never) = probes.next(), if late.is_some() => match never {},
             () = sleep_until(check_time), if late.is_some() => {

@@ -105,7 +105,7 @@ impl GrantClient {
         is_abandoned: impl Fn() -> bool,
     ) -> Result<StripeGuard> {
         let Self { shard, stream, .. } = **self;
-        let wait = self.waits.begin_wait(shard, WaitCause::Shard(shard));
+        let wait = self.waits.begin_wait(shard, WaitCause::Grant(shard));
         let (id, mut is_logged) = (self.generate_id(), lag.is_some());
         let mut is_repeated = false;
         let error = loop {

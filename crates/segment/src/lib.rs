@@ -15,13 +15,12 @@ mod link_window;
 mod reader;
 mod stripe_read;
 mod suspects;
-mod waits;
 mod writer;
 mod written;
 
 pub use grants::Reservation;
 pub use reader::SegmentReader;
+pub use shinglefs_session::{WaitGuard, WaitLog};
 pub use stripe_read::StripeRead;
-pub use waits::{WaitGuard, WaitLog};
 pub use writer::SegmentWriter;
 pub use written::WrittenPiece;

@@ -76,9 +76,9 @@ impl SegmentWriter {
             drives: reader.drives.clone(),
             parameters: sessions.cluster().get_map().parameters,
             bursts: Mutex::default(),
+            waits: sessions.waits().clone(),
             sessions,
             hedge_budget: HedgeBudget::new(HEDGES_PER_STRIPE, MAX_HEDGE_BURST),
-            waits: WaitLog::default(),
             append_duration: Mutex::default(),
             streams: Mutex::default(),
         }))
@@ -358,8 +358,7 @@ impl<'a> Write<'a> {
         let start_time = Instant::now();
         let wait_for_hedge = async {
             let lateness = append.late.await.ok()?;
-            if matches!(lateness.lag, Lag::Unexplained(_))
-                && !self.writer.hedge_budget.try_take_token()
+            if !matches!(lateness.lag, Lag::Faulty(_)) && !self.writer.hedge_budget.try_take_token()
             {
                 sleep(lateness.elapsed * UNBUDGETED_HEDGE_DELAY_FACTOR).await;
             }

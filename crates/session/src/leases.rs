@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::activity::wait_history::WaitKind;
 use shinglefs_protocol::file::{
     Attributes, CreatedFile, DirectoryPage, EntryTarget, ExtentPage, FileKind, GetAttributes,
     ListDirectory, LookUp,
@@ -14,13 +15,14 @@ use shinglefs_protocol::lease::{
     CacheKey, LeaseHolder, Leased, POLL_HOLD_TIME, RENEWAL_DURATION, WaitForRecalls,
 };
 use shinglefs_protocol::range_lease::LONG_POLL_HOLD_TIME;
+use shinglefs_protocol::session::ShardRequest;
 use shinglefs_protocol::{FileError, InodeId, Result, SessionId, ShardId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::lease_cache::{Lease, LeaseCache};
-use crate::{LeaseChannel, LeaseDelivery, OpenHandle, PendingHandle};
+use crate::{LeaseChannel, LeaseDelivery, OpenHandle, PendingHandle, WaitLog};
 
 /// The result of a lookup.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +34,7 @@ pub struct FoundEntry {
 
 pub struct Leases {
     holder: Holder,
+    pub(crate) waits: WaitLog,
     /// Each has a task that polls its shard.
     channels: Mutex<BTreeMap<ShardId, Arc<LeaseChannel>>>,
     deliveries: mpsc::UnboundedSender<LeaseDelivery>,
@@ -70,6 +73,7 @@ impl Leases {
                 mount_id,
                 cache,
             },
+            waits: WaitLog::default(),
             channels: Mutex::default(),
             deliveries,
             recall_tasks: Mutex::default(),
@@ -122,7 +126,7 @@ impl Leases {
                 name: name.clone(),
                 handle: handle_id,
             };
-            self.holder.cluster.call_shard(&request).await
+            self.query_shard(request).await
         };
         self.request_lease(parent.shard(), send_request, |cache, lease, response| {
             if let Some(lease) = lease {
@@ -173,12 +177,7 @@ impl Leases {
     }
 
     pub async fn fetch_attributes(&self, inode: InodeId) -> Result<Attributes> {
-        let send_request = |holder| async move {
-            self.holder
-                .cluster
-                .call_shard(&GetAttributes { holder, inode })
-                .await
-        };
+        let send_request = |holder| self.query_shard(GetAttributes { holder, inode });
         self.request_lease(inode.shard(), send_request, |cache, lease, attributes| {
             let Some(lease) = lease else {
                 return attributes;
@@ -194,12 +193,7 @@ impl Leases {
         if let Some(page) = self.holder.cache.lock().find_listing(directory) {
             return Ok(page);
         }
-        let send_request = |holder| async move {
-            self.holder
-                .cluster
-                .call_shard(&ListDirectory { holder, directory })
-                .await
-        };
+        let send_request = |holder| self.query_shard(ListDirectory { holder, directory });
         self.request_lease(directory.shard(), send_request, |cache, lease, page| {
             let page = Arc::new(page);
             if let Some(lease) = lease {
@@ -208,6 +202,11 @@ impl Leases {
             page
         })
         .await
+    }
+
+    async fn query_shard<R: ShardRequest>(&self, request: R) -> Result<R::Response> {
+        let _wait = self.waits.begin_call(WaitKind::RoundTrip);
+        self.holder.cluster.call_shard(&request).await
     }
 
     /// Sends a request, applies its renewal, and passes its lease and value to `insert_value`.

@@ -13,6 +13,7 @@ mod lease_channel;
 mod leases;
 mod shard_link;
 mod term_clocks;
+mod waits;
 mod window;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
+use shinglefs_protocol::activity::wait_history::WaitKind;
 use shinglefs_protocol::credit::{Account, Balance};
 use shinglefs_protocol::file::{CreateInode, CreateLeasedFile, CreatedFile, ExtentPage, OpenFile};
 use shinglefs_protocol::session::{
@@ -40,6 +42,7 @@ use handles::PendingHandle;
 pub use lease_channel::{LeaseChannel, LeaseDelivery, LeaseEpoch};
 pub use leases::{FoundEntry, Leases};
 use shard_link::{Session, ShardLink};
+pub use waits::{WaitGuard, WaitLog};
 
 /// While a [`DeadlineGuard`] exists, a shard refuses a mutation that arrives this long after it was sent.
 pub const MAX_MUTATION_DELAY: Duration = Duration::from_secs(5);
@@ -110,6 +113,10 @@ impl Sessions {
 
     pub fn leases(&self) -> &Leases {
         &self.0.leases
+    }
+
+    pub fn waits(&self) -> &WaitLog {
+        &self.0.leases.waits
     }
 
     /// Returns the events of all range leases. Only the first call has a result.
@@ -210,6 +217,7 @@ impl Sessions {
         poll_condition: impl Fn() -> Poll<Result<()>>,
     ) -> Result<M::Response> {
         let link = self.get_link(mutation.shard());
+        let _wait = self.waits().begin_call(WaitKind::Commit);
         loop {
             let session = link.wait_for_session().await;
             match self
@@ -270,6 +278,7 @@ impl Sessions {
         }
         let link = self.get_link(inode.shard());
         let (handle, handle_sequence) = link.handles.open(inode);
+        let _wait = self.waits().begin_call(WaitKind::RoundTrip);
         loop {
             let session = link.wait_for_session().await.id;
             match self

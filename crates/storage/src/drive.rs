@@ -31,6 +31,8 @@ use crate::{DriveFindings, ReadCache, ZoneHeader, ZoneState, ZoneSummary};
 const MAX_READ_BYTES: u64 = shinglefs_rpc::MAX_PAYLOAD_BYTES as u64;
 /// How long an append waits for the blocks before it.
 const REORDER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Exceeds the time in which a running mount sends the stripes that it has been granted.
+const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub struct DriveConfig {
@@ -276,6 +278,16 @@ impl DriveService {
     }
 
     pub async fn append_blocks(&self, request: AppendBlocks, payload: Bytes) -> Result<()> {
+        self.append_reporting_gap(request, payload, || {}).await
+    }
+
+    /// Calls `report_gap` periodically while earlier blocks of the zone have not arrived.
+    pub(crate) async fn append_reporting_gap(
+        &self,
+        request: AppendBlocks,
+        payload: Bytes,
+        report_gap: impl Fn(),
+    ) -> Result<()> {
         let AppendBlocks {
             location,
             epoch,
@@ -286,6 +298,7 @@ impl DriveService {
         self.check_crcs(&request, &payload)?;
         let block_count = (payload.len() as u64 / BLOCK_BYTES) as u32;
         let deadline = Instant::now() + REORDER_TIMEOUT;
+        let mut report_time = Instant::now() + GAP_REPORT_INTERVAL;
         let (progress, duplicate_payload) = loop {
             let mut progress = {
                 let mut state = self.lock_state(location.drive)?;
@@ -308,13 +321,18 @@ impl DriveService {
                     }
                 }
             };
-            if timeout_at(deadline, progress.changed()).await.is_err() {
+            if timeout_at(report_time, progress.changed()).await.is_ok() {
+                continue;
+            }
+            if report_time >= deadline {
                 let reason = format!(
                     "the blocks before first_block={first_block} did not arrive within \
                      {REORDER_TIMEOUT:?}"
                 );
                 return Err(create_refusal(location, epoch, reason));
             }
+            report_gap();
+            report_time = deadline.min(Instant::now() + GAP_REPORT_INTERVAL);
         };
         wait_until_durable(progress, first_block + block_count).await?;
         if let Some(payload) = duplicate_payload

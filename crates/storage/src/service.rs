@@ -163,9 +163,13 @@ impl StorageService {
             async move { drive?.reset_zone(request).await }
         });
         let service = self.clone();
-        router.add_with_payload(move |request: AppendBlocks, payload| {
+        router.add_with_notices(move |request: AppendBlocks, payload, notices| {
             let drive = service.get_drive(request.location.drive);
-            async move { Ok((drive?.append_blocks(request, payload).await?, Vec::new())) }
+            async move {
+                let report_gap = || notices.send_notice();
+                (drive?.append_reporting_gap(request, payload, report_gap)).await?;
+                Ok(((), Vec::new()))
+            }
         });
         let service = self.clone();
         router.add_with_payload(move |request: ReadBlocks, _| {

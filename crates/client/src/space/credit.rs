@@ -102,7 +102,7 @@ impl OpenInode {
         let wait = state
             .pipeline
             .waits()
-            .begin_wait(shard, WaitCause::Shard(shard));
+            .begin_wait(shard, WaitCause::Grant(shard));
         let (start_time, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
         let mut is_usage_refreshed = false;
         loop {

@@ -14,7 +14,7 @@ use shinglefs_protocol::cluster_update::{ClusterUpdate, GetClusterUsage, MapUpda
 use shinglefs_protocol::session::ShardRequest;
 use shinglefs_protocol::{Address, DriveId, Error, GroupId, Request, Result};
 use shinglefs_rpc::RpcClient;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -233,11 +233,23 @@ impl ClusterClient {
         payload: Vec<Bytes>,
         timeout: Duration,
     ) -> Result<(R::Response, Bytes)> {
+        (self.call_drive_with_notices(drive, request, payload, timeout, None)).await
+    }
+
+    /// See [`RpcClient::call_with_notices`].
+    pub async fn call_drive_with_notices<R: Request>(
+        &self,
+        drive: DriveId,
+        request: &R,
+        payload: Vec<Bytes>,
+        timeout: Duration,
+        notices: Option<Arc<Notify>>,
+    ) -> Result<(R::Response, Bytes)> {
         let address = self
             .resolve_drive(drive, timeout.min(UNKNOWN_DRIVE_TIMEOUT))
             .await?;
         self.rpc()
-            .call_with_payload(&address, request, payload, timeout)
+            .call_with_notices(&address, request, payload, timeout, notices)
             .await
     }
 

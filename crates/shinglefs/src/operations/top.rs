@@ -137,10 +137,18 @@ fn format_bursts(bursts: &[WriteBurst], row_count: usize, map: &ClusterMap) -> S
             burst
                 .longest_wait
                 .map_or("-".to_owned(), |wait| wait.describe_in(map)),
+            Vec::from_iter(burst.wait_times.list_descriptions()).join(", "),
         ]
     });
     format_table(
-        ["WRITE_BURST", "END", "SIZE", "DURATION", "SLOWEST_PART"],
+        [
+            "WRITE_BURST",
+            "END",
+            "SIZE",
+            "DURATION",
+            "SLOWEST_PART",
+            "LAST_FILE_WAIT_SECONDS",
+        ],
         rows,
     )
 }

@@ -67,3 +67,67 @@ before its state was set back. Those bytes had no parity left until a scrub.
 |---|---|
 | Check the zone again until the lease ends | The `fsync` would still return with columns missing |
 | Seal the segment before the check (chosen) | The late commit is refused, and the writer writes again. A restart has finished the zone, so the segment took no further stripe anyway |
+
+## Evidence instead of a timeout
+
+After a power cut, the rule allowed for two old drives during 3 minutes, and then for one. So a group with a dead voter waited 3 minutes ([K20](bugs/K20-restart-waits-for-a-dead-voter.md)),
+and then lost a change that only that voter and two old drives had held ([K3](bugs/K3-timeout-undoes-a-rename.md)). With the metadata drives alone, those two cases have the same state.
+
+| Option | Assessment |
+|---|---|
+| Wait for ever | A power cut with one dead node needs an operator |
+| A start counter on the data drives | Misses a copy that was taken while the node ran, and a lost log tail |
+| A periodic mark on the data drives | Misses the changes since the last mark, so a timer still decides |
+| A flag "three voters commit" on the data drives, and wait for all three | Racks lose power at different times, so an ordinary power cut would set it |
+| A mark on the data drives for every commit | A seek and a flush on a busy data drive for each commit |
+| A file on the host's system disk | Breaks I1, and stays behind when the drives move |
+| **Acknowledge on four voters, or on three with a mark** | Writes to data drives only while two voters lag. Each commit waits for the fourth of five flushes instead of the third |
+
+Any protocol needs that fourth durable write before the acknowledgement: three writes can be on exactly the silent node and the two old drives.
+
+| Detail | Chosen | Rejected |
+|---|---|---|
+| What a mark says | A committed log id. It is true for ever, so a verdict needs no stored state, and any voter's mark blocks every voter | The log's frame number. An old drive passes it again by writing other frames |
+| Where the leader waits | Before it applies an entry. Only leaders answer, and only from applied state | Holding back append responses, which stalls openraft's pipeline and elections |
+| Where a mark is | In one of 8 zones in the middle of the drive, which columns take last | The label zone: it is finished, and its reset would coincide with a power cut. Any zone: the search reads every header, 13 minutes at 8 ms for 100,000 zones. A reserved zone: existing drives have none free |
+| Votes that two old drives have lost | Beside a silent voter, a rebooted replica skips 16 terms after the best log's. The silent voter may have won one of those without a commit | Marks for votes. A slow data drive would outlast the election timeout |
+| Two nodes that return to former hosts, beside two silent voters | A new generation is on the data drives until every voter has it. Four voters had committed there, so no commit mark exists | |
+
+A linearizable read no longer waits until the committed entries are applied. It would have waited for the fourth voter, and nothing is acknowledged before it is applied.
+
+### Model check
+
+`rejoin/power_cut_model.rs` runs the production state machine and the confirmation rule, with every assignment of up to three faults of seven kinds to five voters, at every point of one entry's replication.
+It finds a counterexample without the confirmation, without the marks, without the skipped terms, and if the promise includes the remainder below. It omits generations and membership changes.
+
+### The remainder
+
+Let nodes 3 and 4 be down, so that 0, 1 and 2 must commit a change alone. Then the power fails. *All* drives of 0 and 1 return to their state before the change, and node 2 stays down.
+Compare a run in which the power fails just before the change, and destroys node 2. That is one failure, and must recover unaided.
+Nodes 0, 1, 3 and 4 have identical drives and empty memory in both runs, and hear nothing from node 2. So every protocol does the same in both, and loses the change in the first, which has three failures.
+The same argument covers one such node beside two blank ones. A node whose data drives have no empty zone or do not work can leave no trace there either. Refusing its commits would stop deletions on a full cluster with two failures.
+
+With four failures, such as three old metadata drives beside a silent voter, a change that four voters held has no mark. Only a mark for every commit could show that, and it was rejected above.
+
+### A failure that was not this change's
+
+The simulator's `less_than_a_segment_of_garbage_is_reclaimed_while_much_space_is_available` got `ENOSPC` with the change, and the marks' zones were suspected. No mark was written in that run.
+Without the change, it fails with 5 of the seeds 1 to 16, so any change of timing can move seed 0 into that set.
+
+## Delegates
+
+A burst of bulk writes lets a small write pass once in 130 ms. So with two lagging voters, each of a checkpoint's 17 serial commits would have waited that long for its marks, against a budget of 1.5 s for all.
+
+| Option | Assessment |
+|---|---|
+| Give the marks priority on the data drives | Still the rest of a 58 ms append and a seek, on the slowest of three nodes |
+| Keep a data drive idle for the marks | One flush, but each stripe with a column on that drive waits |
+| Seven voters, which need no marks for three failures | 40% more memory for all metadata |
+| Standing delegates in the Raft membership | No first mark on the data drives. But a power cut would always need them, each change of nodes would change memberships, and a rejoin must ask the delegates of several memberships |
+| Marks on any nodes, and a rejoin that asks all | A dead rack would block each group with a voter in it |
+| **The first mark names three delegates, and later marks go to two of their Raft logs** | One more flush for each commit. The old metadata drives cannot hide the delegation, because the data drives hold it |
+
+A delegate keeps one mark for each group for ever, since it stays true, so nothing has to release it. The voters' marks are released only up to an entry of the present term that four voters hold.
+Two voters that are 40 ms late never reach the 50 ms after which marks are written, so the waits beyond 10 ms add up to that limit.
+
+The model check does not include delegates. The simulator's `commit_delegates` tests cover old drives beside late, blank and dead delegates.

@@ -20,10 +20,12 @@ The log mark in host memory is written before each acknowledgement, and outlives
 
 Two system calls on tmpfs for each log frame, and a page of memory for each node until the next reboot. A power cut erases the marks, so the wait remains there: two old drives could otherwise lose a change to a node that merely boots late.
 
-## Why it stays open
+## The wait after a power cut
 
 A shorter wait was tried, with a `peer_boot_timeout` of 10 s. `K20_power_cut_waits_for_dead_node` then passed. But with two old drives and a third voter that started 25 s late,
 a completed `mkdir` was undone, which it was not with 3 minutes. The four running nodes have the same state in both cases, so any wait that ends the one early loses the other.
+
+That holds only while the metadata drives are the sole evidence. With [commit marks](../lost-state.md#evidence-instead-of-a-timeout) the two cases differ, so the wait is now the term timeout, and `peer_boot_timeout` has no effect.
 
 ## Tests
 

@@ -24,7 +24,7 @@ A voter that joined later had no generations, so a former host's mark counted ag
 A learner thus stores them before its first entry, and a voter that missed a start learns of it from the next leader.
 Requiring two answers from the replica's own membership was tried first. A model-run review showed that it stopped a group with three current voters, one of which had missed a replacement.
 
-## Why it stays open
+## What that fix left open
 
 Two whole nodes that are set back, two that were down at the commit, and a silent fifth leave the same drives as a power cut that destroys one node. No rule can tell them apart,
 so that case still proceeds after the timeout, unless the [log marks](K20-restart-waits-for-a-dead-voter.md) show the old drives.
@@ -37,6 +37,11 @@ A model-run review returned two nodes to their former hosts, beside a third that
 
 Not tried: commits on four voters, with a mark on the data drives before any commit on three. It would keep a power cut with two destroyed voters automatic, but every commit would wait for the second slowest voter.
 
+## Second fix
+
+The timeout is gone. Commit marks and generations on the data drives show an old metadata drive, and a command that only three voters hold waits for them.
+[lost-state.md](../lost-state.md#evidence-instead-of-a-timeout) has the options, and the proof for the remainder.
+
 ## Cost
 
 A group stops until an operator acts if two voters are gone for good and a third has rebooted without catching up. The recovery ends all sessions.
@@ -45,5 +50,6 @@ A rebooted replica writes one more header, as does each peer, and must reach thr
 
 ## Tests
 
+`two_old_drives_wait_for_the_only_voter_with_a_change`, `three_old_drives_wait_for_a_recovery`, `rejoin_is_safe_with_three_faults_and_live_with_two`,
 `tests/regressions/run -k K3_`, `no_timeout_drops_writes_that_only_late_nodes_hold`, `log_mark_of_a_former_host_does_not_vouch_for_its_old_drive`,
 `power_cut_that_destroys_two_voters_waits_for_a_recovery` and `rule_is_safe_with_old_drive_and_two_late_peers`.

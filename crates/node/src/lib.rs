@@ -10,6 +10,7 @@
 //! - Dropping a [`Node`] is a crash: nothing is flushed, and a restart recovers from the drives.
 
 pub mod admin;
+mod commit_marks;
 mod confirmation;
 mod drives;
 
@@ -26,7 +27,7 @@ use shinglefs_metadata::{MetadataConfig, MetadataService};
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::{Address, Error};
 use shinglefs_recovery::{DEFAULT_COPY_PERIOD, RecoveryService};
-use shinglefs_replication::{NodeRecord, ReplicaHost, ReplicationConfig};
+use shinglefs_replication::{CommitMarks, NodeRecord, ReplicaHost, ReplicationConfig};
 use shinglefs_rpc::{Network, Router, RpcClient, RpcServer};
 use shinglefs_storage::{DriveConfig, StorageService};
 use tokio::task::JoinSet;
@@ -91,6 +92,7 @@ pub struct Node {
     maintenance: Arc<MaintenanceService>,
     _attachment: AbortOnDropHandle<()>,
     _confirmation_task: AbortOnDropHandle<()>,
+    _mark_task: AbortOnDropHandle<()>,
     _drive_retries: JoinSet<()>,
 }
 
@@ -118,19 +120,30 @@ impl Node {
             move || confirmation.check_lease()
         };
         let rpc = RpcClient::new(network.clone()).with_precondition(check_lease.clone());
+        let marks = Arc::<CommitMarks>::default();
         let host = ReplicaHost::open(
             drives.metadata_device.clone(),
             node,
             options.cluster.address.clone(),
             rpc.clone(),
             environment.clone(),
-            options.replication,
+            ReplicationConfig {
+                commit_marks: Some(marks.clone()),
+                ..options.replication
+            },
         )
         .await
         .map_err(|error| StartError::Drive {
             name: drives.metadata_name.clone(),
             reason: error.to_string(),
         })?;
+        let mark_task = AbortOnDropHandle::new(tokio::spawn(commit_marks::keep_commit_marks(
+            marks,
+            host.clone(),
+            storage.clone(),
+            drives.data_drives.len(),
+            environment.clone(),
+        )));
         let apply_record = {
             let (host, storage) = (host.clone(), storage.clone());
             move |record: &NodeRecord| {
@@ -222,6 +235,7 @@ impl Node {
             maintenance,
             _attachment: AbortOnDropHandle::new(tokio::spawn(attachment)),
             _confirmation_task: confirmation_task,
+            _mark_task: mark_task,
             _drive_retries: drive_retries,
         })
     }

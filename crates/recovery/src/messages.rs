@@ -85,6 +85,8 @@ pub(crate) enum OpenExport {
     Leader(GroupId),
     /// The state after the replica's whole log.
     Replica(GroupId),
+    /// The state that the replica preserved when it was divergent.
+    Preserved(GroupId),
     Copy(ArchiveHeader),
 }
 

@@ -29,11 +29,15 @@ pub struct RecoveryOptions {
     pub destroyed_addresses: Vec<Address>,
     /// Whether a shard without any source starts again without its files.
     pub is_empty_shard_allowed: bool,
+    /// Whether the state that a divergent replica has preserved ranks above all other sources.
+    pub prefers_preserved_states: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Source {
     Replica(NodeId, LogPosition),
+    /// The state that a replica preserved when it was divergent.
+    Preserved(NodeId, LogPosition),
     Copy(NodeId, ArchiveHeader),
     File(PathBuf, ArchiveHeader),
     /// The cluster map that a running node has received last.
@@ -45,6 +49,7 @@ impl fmt::Display for Source {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Replica(node, _) => write!(formatter, "the replica on {node}"),
+            Self::Preserved(node, _) => write!(formatter, "the preserved state on {node}"),
             Self::Copy(node, _) => write!(formatter, "the copy on {node}"),
             Self::File(path, _) => path.display().fmt(formatter),
             Self::CachedMap(node) => write!(formatter, "the memory of {node}"),
@@ -56,7 +61,7 @@ impl fmt::Display for Source {
 impl Source {
     pub(crate) fn get_position(&self) -> LogPosition {
         match self {
-            Self::Replica(_, position) => *position,
+            Self::Replica(_, position) | Self::Preserved(_, position) => *position,
             Self::Copy(_, header) | Self::File(_, header) => header.position,
             Self::CachedMap(_) | Self::Empty => LogPosition::default(),
         }
@@ -75,6 +80,7 @@ impl Source {
         };
         let bytes = match self {
             Self::Replica(node, _) => download(*node, OpenExport::Replica(group)).await?,
+            Self::Preserved(node, _) => download(*node, OpenExport::Preserved(group)).await?,
             Self::Copy(node, header) => download(*node, OpenExport::Copy(*header)).await?,
             Self::File(path, _) => read_file(path.clone())?,
             Self::CachedMap(_) | Self::Empty => return Ok(None),
@@ -163,6 +169,7 @@ pub async fn plan_recovery(
         survey,
         files: &files,
         is_export_verified: false,
+        prefers_preserved_states: options.prefers_preserved_states,
     }
     .find_map()
     .await?
@@ -188,6 +195,7 @@ pub async fn plan_recovery(
         survey,
         files: &files,
         is_export_verified: false,
+        prefers_preserved_states: options.prefers_preserved_states,
     };
     planner.is_export_verified = files.is_empty() || planner.verify_export_origin().await?;
     let has_data = (survey.nodes.values()).any(|(_, scan)| scan.max_allocation_term > 0);
@@ -309,6 +317,7 @@ struct Planner<'a> {
     files: &'a [(PathBuf, ArchiveHeader)],
     /// If false, the positions in `files` cannot be compared with those of other sources.
     is_export_verified: bool,
+    prefers_preserved_states: bool,
 }
 
 impl Planner<'_> {
@@ -337,11 +346,30 @@ impl Planner<'_> {
         }
         let copies = (self.survey.list_copies(group).into_iter())
             .map(|(node, header)| Source::Copy(node, header));
-        let mut sources = Vec::from_iter(replicas.chain(copies).chain(self.list_files(group)));
+        let preserved_states = (self.survey.list_replicas(group).into_iter())
+            .filter(|_| self.prefers_preserved_states)
+            .filter_map(|replica| {
+                Some(Source::Preserved(
+                    replica.member.node,
+                    replica.preserved_position?,
+                ))
+            });
+        let mut sources = Vec::from_iter(
+            replicas
+                .chain(preserved_states)
+                .chain(copies)
+                .chain(self.list_files(group)),
+        );
         sources.sort_by_key(|source| {
             let is_verified = self.is_export_verified || !matches!(source, Source::File(..));
             let is_divergent = divergent_sources.contains(source);
-            std::cmp::Reverse((is_verified, !is_divergent, source.get_position()))
+            let is_preferred = matches!(source, Source::Preserved(..));
+            std::cmp::Reverse((
+                is_preferred,
+                is_verified,
+                !is_divergent,
+                source.get_position(),
+            ))
         });
         sources
     }

@@ -48,6 +48,7 @@ async fn restore_group(survey: &Survey, plan: &GroupPlan, environment: &Environm
         replica: environment.generate_u64().max(1),
         node,
         address: survey.nodes[&node].0.address.clone(),
+        max_pinned_id: None,
     }));
     let send_chunk = |cursors: Vec<Cursor>, chunk| {
         call_members(

@@ -84,9 +84,12 @@ impl RecoveryService {
     }
 
     async fn open_archive(&self, request: OpenExport) -> Result<ByteStream> {
-        let (group, includes_uncommitted) = match request {
-            OpenExport::Leader(group) => (group, false),
-            OpenExport::Replica(group) => (group, true),
+        // The archive must contain every change before `time`.
+        let (cluster, time) = (self.config.cluster, self.environment.get_wall_time().into());
+        let (group, (position, chunks)) = match request {
+            OpenExport::Leader(group) => (group, self.host.export_state(group, false).await?),
+            OpenExport::Replica(group) => (group, self.host.export_state(group, true).await?),
+            OpenExport::Preserved(group) => (group, self.host.export_preserved_state(group).await?),
             OpenExport::Copy(header) => {
                 let (copies, _) = self.copies.store.scan_drives().await?;
                 let copy = copies
@@ -97,9 +100,6 @@ impl RecoveryService {
                 });
             }
         };
-        // The archive must contain every change before `time`.
-        let (cluster, time) = (self.config.cluster, self.environment.get_wall_time().into());
-        let (position, chunks) = self.host.export_state(group, includes_uncommitted).await?;
         Ok(encode_archive(
             ArchiveHeader {
                 cluster,

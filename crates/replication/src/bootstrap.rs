@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::host::ReplicaHost;
 use crate::messages::{CreateReplica, InitializeGroup};
-use crate::recovery::poll_replica;
+use crate::rejoin::poll_replica;
 use crate::types::{Member, NULL_REPLICA, VOTER_COUNT};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,6 +40,7 @@ pub(crate) async fn create_replica(
         replica,
         node,
         address: address.clone(),
+        max_pinned_id: None,
     })
 }
 

@@ -23,7 +23,6 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use twox_hash::XxHash3_64;
 
-use crate::contacts::PeerHealth;
 use crate::messages::{BeginComparison, DigestReply, FinishComparison, GetDigest};
 use crate::network::PeerConnection;
 use crate::replica::{Replica, convert_raft_error};
@@ -107,21 +106,6 @@ impl Replica {
         (contacts.get_health(voter.replica))
             .is_responsive(self.context.config.get_term_timeout())
             .then_some(report.verification)
-    }
-
-    /// Whether this leader last saw `voter` divergent. That outlasts a downtime, and ends if the
-    /// replica is erased, or is silent on a node that an operator drains.
-    pub fn is_voter_divergent(&self, voter: &Member) -> bool {
-        if voter.replica == self.member.replica {
-            return self.get_verification() == Verification::Divergent;
-        }
-        let is_draining = (self.context.candidates.lock().get(&voter.node))
-            .is_some_and(|candidate| candidate.is_draining);
-        let contacts = self.contacts.lock();
-        let health = contacts.get_health(voter.replica);
-        contacts.divergent_peers.contains(&voter.replica)
-            && health != PeerHealth::Lost
-            && (!is_draining || health.is_responsive(self.context.config.get_term_timeout()))
     }
 
     /// Keeps the applied state, so that a digest at its position or any later one can follow.
@@ -352,7 +336,12 @@ impl Participant {
         }
         connection.call_with_term_timeout(request).await?;
         let mut contacts = connection.replica.contacts.lock();
-        contacts.record_verification(connection.target.replica, verification);
+        // The voter's next reply tells what it pins.
+        let peer = connection.target.replica;
+        let known_id =
+            (contacts.pinned_ids.get(&peer)).map_or(connection.target.max_pinned_id, |id| *id);
+        let max_pinned_id = known_id.or((!is_expected_state).then_some(u64::MAX));
+        contacts.record_verification(peer, verification, max_pinned_id);
         Ok(())
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use openraft::SnapshotPolicy;
 use shinglefs_protocol::{Error, GroupId, Result};
 
+use crate::rejoin::CommitMarks;
 use crate::store::MarkStorage;
 
 /// Exceeds the flush of a full write cache, and an election.
@@ -17,9 +18,6 @@ pub struct ReplicationConfig {
     /// How long a follower refuses to vote after a message from its leader. Heartbeats are sent
     /// four times per lease, and a silent leader is replaced shortly after one lease.
     pub leader_lease: Duration,
-    /// How long a group without a leader allows for two old drives beside a silent voter, and not only
-    /// for one. It covers the spread of boot times after a power cut.
-    pub recovery_timeout: Duration,
     /// How long a voter may be unreachable before it is replaced.
     pub replacement_grace: Duration,
     /// Log bytes of one group that trigger a snapshot. Limited to 1/64 of the drive, and raised to
@@ -29,34 +27,34 @@ pub struct ReplicationConfig {
     pub scrub_period: Duration,
     /// Holds the log mark. Without it, each restart of the process counts as a reboot of the host.
     pub mark_storage: Option<Arc<dyn MarkStorage>>,
+    /// `None` if the node has no other drive than its metadata drive.
+    pub commit_marks: Option<Arc<CommitMarks>>,
 }
 
 impl Default for ReplicationConfig {
     fn default() -> Self {
         Self {
             leader_lease: Duration::from_millis(360),
-            recovery_timeout: Duration::from_secs(180),
             replacement_grace: Duration::from_secs(300),
             snapshot_log_bytes: 16 << 20,
             // At most 11 TB a year for 30 GB of snapshots.
             scrub_period: Duration::from_secs(24 * 3600),
             mark_storage: None,
+            commit_marks: None,
         }
     }
 }
 
 impl ReplicationConfig {
     pub(crate) fn validate(&self) -> Result<()> {
-        let is_valid = self.leader_lease >= Duration::from_millis(40)
-            && self.recovery_timeout >= self.get_leader_silence_timeout()
-            && self.snapshot_log_bytes > 0;
+        let is_valid =
+            self.leader_lease >= Duration::from_millis(40) && self.snapshot_log_bytes > 0;
         if is_valid {
             return Ok(());
         }
         Err(Error::InvalidRequest {
             reason: format!(
-                "{self:?}: leader_lease must be at least 40 ms, recovery_timeout at least 8 times \
-                 leader_lease, and snapshot_log_bytes positive"
+                "{self:?}: leader_lease must be at least 40 ms, and snapshot_log_bytes positive"
             ),
         })
     }

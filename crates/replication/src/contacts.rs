@@ -5,7 +5,7 @@
 //! that its sender has since lost cannot complete a quorum later. The lost-state rule relies on it.
 //! A suspend of the host counts as a timeout.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shinglefs_environment::Environment;
@@ -33,8 +33,8 @@ pub(crate) struct Contacts {
     full_times: BTreeMap<ReplicaId, Instant>,
     /// From the last reply of each peer in `term`.
     pub reports: BTreeMap<ReplicaId, PeerReport>,
-    /// The peers whose last known comparison found them divergent, in `term` or an earlier one.
-    pub divergent_peers: BTreeSet<ReplicaId>,
+    /// The [`crate::Member::max_pinned_id`] that each peer has reported in `term`.
+    pub pinned_ids: BTreeMap<ReplicaId, Option<u64>>,
     /// The longest round trip to each peer since [`Self::take_link_delay`].
     max_round_trips: BTreeMap<ReplicaId, Duration>,
 }
@@ -80,7 +80,7 @@ impl Contacts {
             responses: BTreeMap::new(),
             full_times: BTreeMap::new(),
             reports: BTreeMap::new(),
-            divergent_peers: BTreeSet::new(),
+            pinned_ids: BTreeMap::new(),
             max_round_trips: BTreeMap::new(),
         }
     }
@@ -95,6 +95,7 @@ impl Contacts {
             self.responses.clear();
             self.full_times.clear();
             self.reports.clear();
+            self.pinned_ids.clear();
         }
         if term == self.term && now < self.term_deadline && resume_time == self.resume_time {
             return Ok(());
@@ -126,17 +127,20 @@ impl Contacts {
         let max_round_trip = self.max_round_trips.entry(peer).or_default();
         *max_round_trip = report.round_trip.max(*max_round_trip);
         self.reports.insert(peer, report);
-        self.record_verification(peer, report.verification);
     }
 
-    pub fn record_verification(&mut self, peer: ReplicaId, verification: Verification) {
+    pub fn record_verification(
+        &mut self,
+        peer: ReplicaId,
+        verification: Verification,
+        max_pinned_id: Option<u64>,
+    ) {
         if let Some(report) = self.reports.get_mut(&peer) {
             report.verification = verification;
         }
-        if verification == Verification::Divergent {
-            self.divergent_peers.insert(peer);
-        } else if verification == Verification::Verified {
-            self.divergent_peers.remove(&peer);
+        // An old drive may have lost the result of a comparison, so only a new one ends the record.
+        if max_pinned_id.is_some() || verification == Verification::Verified {
+            self.pinned_ids.insert(peer, max_pinned_id);
         }
     }
 

@@ -40,7 +40,7 @@ pub struct GroupStatus {
     pub voters: Vec<NodeId>,
     /// The leader, and the verified voters that respond to it. Zero on a replica that does not lead.
     pub healthy_voter_count: usize,
-    /// The voters whose state is not the one that the group serves. Only a leader knows them.
+    /// The voters that have or preserve another state than the one that the group serves. Only a leader knows them.
     pub divergent_voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
     /// Bytes of the entries that are not purged.
@@ -79,10 +79,11 @@ impl Replica {
         for voter in membership.voter_ids().filter(|_| is_leader) {
             let member = membership.get_node(&voter);
             let verification = member.and_then(|member| self.find_verification(member));
-            if member.is_some_and(|member| self.is_voter_divergent(member)) {
-                divergent_voters.push(voter);
-            }
-            if voter == self.member.replica || verification == Some(Verification::Verified) {
+            let is_divergent = member.is_some_and(|member| self.find_pinned_id(member).is_some());
+            divergent_voters.extend(is_divergent.then_some(voter));
+            if voter == self.member.replica
+                || verification == Some(Verification::Verified) && !is_divergent
+            {
                 healthy_voter_count += 1;
             }
         }
@@ -105,7 +106,9 @@ impl Replica {
     }
 
     pub(crate) fn create_not_leader_error(&self) -> Error {
-        let leader = self.get_leader().filter(|leader| *leader != self.member);
+        let leader = self
+            .get_leader()
+            .filter(|leader| leader.replica != self.member.replica);
         Error::NotLeader {
             group: self.group,
             leader: leader.map(|leader| leader.address),
@@ -145,9 +148,9 @@ impl Replica {
             let max_age = context.config.get_read_lease().min(resume_age);
             let option = LinearizerOption::new(Some(max_age), true)
                 .with_wait_timeout(context.config.get_response_timeout());
+            // The read need not wait for committed entries: none is acknowledged before it is applied here.
             if let Ok(linearizer) = raft.get_local_read_linearizer(option).await
                 && linearizer.read_log_id().committed_leader_id().term == term
-                && linearizer.await_ready(raft).await.is_ok()
             {
                 return Ok(term);
             }
@@ -228,11 +231,16 @@ impl<S: StateMachine> Group<S> {
         self.replica.confirm_leadership(&self.raft)
     }
 
-    /// Whether this leader knows a divergent voter. That may have the correct state, and still map
-    /// the data that this one has freed.
-    pub fn has_divergent_voter(&self) -> bool {
-        (self.replica.list_voters().unwrap_or_default().iter())
-            .any(|voter| self.replica.is_voter_divergent(voter))
+    /// Returns the id up to which the leader must keep freed resources, because a divergent state may
+    /// refer to them. See [`StateMachine::find_max_resource_id`].
+    pub fn get_max_pinned_id(&self) -> Option<u64> {
+        let Ok(voters) = self.replica.list_voters() else {
+            return Some(u64::MAX);
+        };
+        (voters
+            .iter()
+            .filter_map(|voter| self.replica.find_pinned_id(voter)))
+        .max()
     }
 
     /// Returns once every live voter holds the entries that are applied here. Call it before an

@@ -82,6 +82,16 @@ impl HostContext {
         })
     }
 
+    /// Fails if a request for `node` has reached another node at its address.
+    pub fn check_node(&self, node: NodeId) -> Result<()> {
+        if node == self.node {
+            return Ok(());
+        }
+        Err(Error::InvalidRequest {
+            reason: format!("{} is {}, expected {node}", self.address, self.node),
+        })
+    }
+
     pub fn choose_candidate_address(&self) -> Option<Address> {
         let candidates = self.candidates.lock();
         let index = self
@@ -319,7 +329,10 @@ impl ReplicaHost {
         } else if is_out_of_space || store.get_fill_ratio() >= 1.0 {
             Some(MetadataDriveFault::Full)
         } else {
-            self.get_context().scrubber.find_fault()
+            (self.get_context().scrubber.find_fault()).or_else(|| {
+                let reason = store.find_mark_error()?;
+                Some(MetadataDriveFault::UnusableLogMark { reason })
+            })
         }
     }
 
@@ -387,11 +400,7 @@ impl ReplicaHost {
         }: CreateReplica,
     ) -> Result<ReplicaId> {
         let context = &self.get_context();
-        if node != context.node {
-            return Err(Error::InvalidRequest {
-                reason: format!("{} is {}, expected {node}", context.address, context.node),
-            });
-        }
+        context.check_node(node)?;
         let _guard = self.life_cycle_lock.lock().await;
         if let Some(replica) = self.find_replica(group) {
             // As a learner, it would pass the leader's term on to the other superseded replicas.
@@ -495,6 +504,7 @@ impl ReplicaHost {
 
     /// Registers the routes that the existing replicas of a group need.
     pub fn register_peer_routes(self: &Arc<Self>, router: &mut Router) {
+        self.register_delegate_routes(router);
         self.add_replica_route(router, |replica, body| async move {
             replica.handle_append(body).await
         });
@@ -515,6 +525,9 @@ impl ReplicaHost {
         });
         self.add_replica_route(router, |replica, body| async move {
             replica.finish_comparison(body)
+        });
+        self.add_replica_route(router, |replica, body| async move {
+            replica.save_commit_mark(body).await
         });
 
         let host = self.clone();

@@ -12,14 +12,14 @@ mod delay;
 mod directory;
 mod drive_supervisor;
 mod election;
-mod generation_check;
 mod group;
 mod host;
-mod lost_state;
+mod mark_file;
 mod messages;
 mod network;
+mod preservation;
 mod proposals;
-mod recovery;
+mod rejoin;
 mod replacement;
 mod replica;
 mod restore;
@@ -36,6 +36,8 @@ pub use comparison::Verification;
 pub use config::ReplicationConfig;
 pub use group::{Group, GroupSet, GroupStatus};
 pub use host::ReplicaHost;
+pub use mark_file::MarkFile;
+pub use rejoin::{CommitMarks, Mark, MarkCoverage};
 pub use replacement::Candidate;
 pub use restore::{
     LogPosition, RESTORE_TERM_MARGIN, ReplicaSummary, RestoredState, StoredReplica,
@@ -43,7 +45,7 @@ pub use restore::{
 };
 pub use state_machine::StateMachine;
 pub use store::{
-    FilesystemRecord, MarkBuffer, MarkFile, MarkStorage, MemberList, NodeRecord, PlanSummary,
+    FilesystemRecord, MarkBuffer, MarkStorage, MemberList, NodeRecord, PlanSummary,
     merge_revoked_serials,
 };
 pub use types::{Member, ReplicaId, VOTER_COUNT};

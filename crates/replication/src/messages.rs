@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, GroupId, NodeId, define_requests};
 
 use crate::comparison::Verification;
-use crate::lost_state::Freshness;
+use crate::rejoin::{CommitMark, Evidence};
 use crate::store::{Generation, Generations, Tombstones};
 use crate::types::{LogId, Member, RaftTypes, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
@@ -30,6 +30,8 @@ pub(crate) struct Append {
     pub is_pipelined: bool,
     /// The members' generations that the leader knows. Empty if `is_pipelined`.
     pub generations: Generations,
+    /// No commit mark up to this entry is needed any longer.
+    pub released_log_id: Option<LogId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +43,8 @@ pub(crate) struct AppendReply {
     pub fill_ratio: f64,
     pub readiness: Readiness,
     pub verification: Verification,
+    /// See [`Member::max_pinned_id`].
+    pub max_pinned_id: Option<u64>,
     /// How long the drive has not completed a command, or zero if that is below the term timeout.
     pub stall_duration: Duration,
     /// The recent delay of the node's process and drive, or zero if they are not slow.
@@ -144,6 +148,24 @@ pub(crate) struct FinishComparison {
     pub verification: Verification,
 }
 
+/// Returns the mark's entry once the data drives of the replica's node have this mark or a later one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SaveCommitMark(pub CommitMark);
+
+/// Returns once the log of `node` says that `group` has committed `log_id` or a later entry.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SaveDelegatedMark {
+    pub group: GroupId,
+    pub node: NodeId,
+    pub log_id: LogId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchDelegatedMark {
+    pub group: GroupId,
+    pub node: NodeId,
+}
+
 /// Asks a node for the state of its replica of `group`, whichever id that has.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollReplica {
@@ -168,12 +190,12 @@ pub(crate) struct PollReply {
     pub min_map_term: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaReport {
     pub replica: ReplicaId,
     /// Changes with each restart of the replica.
     pub incarnation: u64,
-    pub freshness: Freshness,
+    pub evidence: Evidence,
     pub term: u64,
     pub last_log_id: Option<LogId>,
     /// The newest membership in the log.
@@ -188,7 +210,7 @@ pub(crate) struct ReplicaReport {
     pub sender_generation: Generation,
     /// Whether `sender_generation` is durable, or in the log mark of a node whose drive hangs.
     pub is_generation_stored: bool,
-    /// The members' generations that this replica knows.
+    /// The members' generations that this replica knew before the poll.
     pub generations: Generations,
 }
 
@@ -222,4 +244,7 @@ define_requests! {
     108: Envelope<BeginComparison> => Option<(Option<LogId>, Verification)>, Node, Control;
     109: Envelope<GetDigest> => Option<DigestReply>, Node, Control;
     110: Envelope<FinishComparison> => Option<Verification>, Node, Control;
+    111: Envelope<SaveCommitMark> => Option<LogId>, Node, Control;
+    112: SaveDelegatedMark => (), Node, Control;
+    113: FetchDelegatedMark => Option<LogId>, Node, Control;
 }

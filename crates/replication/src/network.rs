@@ -151,14 +151,20 @@ impl PeerConnection {
         let generations =
             (self.replica.list_append_generations(is_pipelined)).map_err(convert_error)?;
         let start_time = Instant::now();
-        let first_index = request.prev_log_id.next_index();
+        let (vote, first_index) = (request.vote, request.prev_log_id.next_index());
+        let append = Append {
+            request,
+            is_pipelined,
+            generations,
+            released_log_id: self.replica.apply_gate.get_released_entry(),
+        };
         let mut min_index = self.replica.min_replicated_index.subscribe();
         let response = tokio::select! {
             biased;
             _ = min_index.wait_for(|&min_index| first_index < min_index), if !is_heartbeat => {
                 Err(Error::Unavailable { reason: format!("entry {first_index} is about to be purged") })
             }
-            response = self.call_in_term(request.vote, Append { request, is_pipelined, generations }, Vec::new(), timeout) => response,
+            response = self.call_in_term(vote, append, Vec::new(), timeout) => response,
         };
         let reply = response.map_err(convert_error)?;
         (self.replica.raise_generations(reply.generations)).map_err(convert_error)?;
@@ -173,6 +179,7 @@ impl PeerConnection {
             round_trip: start_time.elapsed().saturating_sub(reply.handling_duration),
         };
         contacts.record_report(self.target.replica, report);
+        contacts.record_verification(self.target.replica, reply.verification, reply.max_pinned_id);
         Ok(reply.response.into())
     }
 

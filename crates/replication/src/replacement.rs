@@ -222,7 +222,7 @@ impl Replacer<'_> {
                 lost.push((member.clone(), true));
             } else if candidate.is_some_and(|candidate| candidate.is_in_maintenance) {
                 continue;
-            } else if self.replica.is_voter_divergent(member) {
+            } else if self.replica.find_pinned_id(member).is_some() {
                 // It may hold the only correct state.
                 continue;
             } else if !health

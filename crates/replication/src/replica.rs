@@ -15,8 +15,8 @@ use tokio::time::{Duration, Instant, timeout};
 use crate::contacts::Contacts;
 use crate::election::ElectionTimer;
 use crate::host::HostContext;
-use crate::lost_state::Floor;
 use crate::messages::{Append, AppendReply, PollReplica, ReplicaReport, RequestVote};
+use crate::rejoin::{ApplyGate, Floor};
 use crate::snapshots::IncomingSnapshot;
 use crate::state_machine::RaftAdapter;
 use crate::store::{Generations, RaftLog, StoreError};
@@ -37,8 +37,9 @@ pub(crate) struct Replica {
     pub running: RwLock<Option<(Raft, RaftAdapter)>>,
     /// `Some` until a restarted replica has caught up.
     pub floor: Mutex<Option<Floor>>,
-    /// Whether the lost-state rule needs the answer of a silent node, however long that takes.
+    /// Whether the replica cannot rejoin without the answer of a silent node, however long that takes.
     pub is_blocked: AtomicBool,
+    pub apply_gate: Arc<ApplyGate>,
     /// The peers to poll while the log is empty, learned from incoming messages.
     pub membership_hint: watch::Sender<Membership>,
     pub contacts: Mutex<Contacts>,
@@ -75,6 +76,7 @@ impl Replica {
                 replica,
                 node: context.node,
                 address: context.address.clone(),
+                max_pinned_id: None,
             },
             log: RaftLog::new(context.store.clone(), replica),
             is_restarted,
@@ -82,6 +84,7 @@ impl Replica {
             running: RwLock::default(),
             floor: Mutex::default(),
             is_blocked: AtomicBool::new(false),
+            apply_gate: Arc::default(),
             membership_hint: watch::Sender::default(),
             contacts: Mutex::new(Contacts::new(
                 context.environment.clone(),
@@ -212,6 +215,7 @@ impl Replica {
             request,
             is_pipelined,
             generations,
+            released_log_id,
         }: Append,
     ) -> Result<AppendReply> {
         let raft = self.get_raft()?;
@@ -219,6 +223,7 @@ impl Replica {
         self.record_leader_contact();
         self.restart_election_timer(vote);
         self.raise_generations(generations)?;
+        self.release_commit_mark(released_log_id);
         let commands = request
             .entries
             .iter()
@@ -254,6 +259,7 @@ impl Replica {
             fill_ratio: self.context.store.get_fill_ratio(),
             readiness: self.get_readiness(),
             verification: self.get_verification(),
+            max_pinned_id: self.get_max_pinned_id(),
             stall_duration: Some(self.context.store.get_stall_duration())
                 .filter(|duration| *duration >= self.context.config.get_term_timeout())
                 .unwrap_or_default(),
@@ -315,6 +321,7 @@ impl Replica {
     /// Answers from the log store, so it works before Raft runs and before a snapshot is loaded.
     pub async fn handle_poll(&self, request: &PollReplica) -> Result<ReplicaReport> {
         let (store, sender) = (&self.context.store, request.sender);
+        let generations = store.list_member_generations(self.member.replica)?;
         if let Some(generation) = request.new_generation {
             self.raise_generations(Generations::from([(sender, generation)]))?;
         }
@@ -340,7 +347,7 @@ impl Replica {
                     .any(|membership| membership.get_node(&sender).is_some());
             }
         }
-        let freshness = self.context.store.get_freshness(self.member.replica);
+        let evidence = self.get_evidence();
         let last_log_id = self.log.get_last_log_id()?;
         let (vote, membership) = self.context.store.read_log(self.member.replica, |log| {
             (log.get_header().vote, log.get_membership())
@@ -352,7 +359,7 @@ impl Replica {
         Ok(ReplicaReport {
             replica: self.member.replica,
             incarnation: self.incarnation,
-            freshness,
+            evidence,
             term,
             last_log_id,
             is_confirmed_leader,
@@ -365,7 +372,7 @@ impl Replica {
             // A reboot erases the mark, but this replica then polls its peers for the generations.
             is_generation_stored: is_generation_durable
                 || store.get_stall_duration() >= self.context.config.get_term_timeout(),
-            generations: store.list_member_generations(self.member.replica)?,
+            generations,
         })
     }
 }

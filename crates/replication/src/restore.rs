@@ -60,11 +60,22 @@ pub struct ReplicaSummary {
     pub can_vote: bool,
     /// The result of the last comparison, also from before a restart.
     pub is_divergent: bool,
+    /// The position of the copy that the replica made of its state when that was divergent.
+    pub preserved_position: Option<LogPosition>,
 }
 
 fn create_damage_error(cause: impl std::fmt::Display) -> Error {
     let reason = cause.to_string();
     Error::DamagedMetadata { reason }
+}
+
+fn convert_snapshot_error(error: StoreError) -> Error {
+    match error {
+        StoreError::CorruptSnapshot { .. } | StoreError::RejectedChunk(_) => {
+            create_damage_error(error)
+        }
+        error => error.into(),
+    }
 }
 
 impl Replica {
@@ -89,7 +100,10 @@ impl Replica {
                     .filter_map(|voter| membership.get_node(voter).cloned()),
             )
         });
+        let preserved = (self.context.store.get_preserved_state(self.member.replica)).ok()?;
         Some(ReplicaSummary {
+            preserved_position: preserved
+                .map(|(preserved, _)| LogPosition::new(preserved.meta.last_log_id)),
             group: self.group,
             member: self.member.clone(),
             term: self.get_stored_term(),
@@ -167,7 +181,7 @@ impl ReplicaHost {
         &self,
         group: GroupId,
         includes_uncommitted: bool,
-    ) -> Result<(LogPosition, impl Iterator<Item = Vec<u8>> + Send + use<>)> {
+    ) -> Result<(LogPosition, Box<dyn Iterator<Item = Vec<u8>> + Send>)> {
         let replica = (self.find_replica(group)).ok_or(Error::NotLeader {
             group,
             leader: None,
@@ -190,12 +204,7 @@ impl ReplicaHost {
                 adapter
                     .load_stored_snapshot()
                     .await
-                    .map_err(|error| match error {
-                        StoreError::CorruptSnapshot { .. } | StoreError::RejectedChunk(_) => {
-                            create_damage_error(error)
-                        }
-                        error => error.into(),
-                    })?;
+                    .map_err(convert_snapshot_error)?;
             }
             let end_index = replica.log.get_last_log_id()?.next_index();
             replica.apply_log(&adapter, end_index).await?;
@@ -206,6 +215,28 @@ impl ReplicaHost {
         Ok((
             LogPosition::new(applied.meta.last_log_id),
             applied.state.clone_for_export().encode_chunks(),
+        ))
+    }
+
+    /// Like [`Self::export_state`], for the state that the replica preserved when it was divergent.
+    pub async fn export_preserved_state(
+        &self,
+        group: GroupId,
+    ) -> Result<(LogPosition, Box<dyn Iterator<Item = Vec<u8>> + Send>)> {
+        let context = self.get_context();
+        let create_error = || Error::InvalidRequest {
+            reason: format!("{} has no preserved state of the {group}", context.node),
+        };
+        let replica = self.find_replica(group).ok_or_else(create_error)?;
+        let preserved = context.store.get_preserved_state(replica.member.replica)?;
+        let (preserved, file) = preserved.ok_or_else(create_error)?;
+        let environment = context.environment.clone();
+        let adapter = RaftAdapter::new(self.create_state(group)?, replica.log.clone(), environment);
+        let state = adapter.decode_snapshot(&file).await;
+        let state = state.map_err(convert_snapshot_error)?.clone_for_export();
+        Ok((
+            LogPosition::new(preserved.meta.last_log_id),
+            state.encode_chunks(),
         ))
     }
 

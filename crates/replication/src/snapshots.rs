@@ -230,6 +230,7 @@ impl Replica {
     /// Stores and decodes one chunk, or installs the complete snapshot. Returns this replica's vote.
     pub async fn handle_snapshot_step(&self, step: SnapshotStep, chunk: &[u8]) -> Result<Vote> {
         let (raft, adapter) = self.read_running(|raft, adapter| (raft.clone(), adapter.clone()))?;
+        self.check_state_is_replaceable()?;
         let vote = raft.server_metrics().borrow_watched().vote;
         let mut slot = self.incoming_snapshot.lock().await;
         let is_expected = |incoming: &mut IncomingSnapshot| {

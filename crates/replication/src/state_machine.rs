@@ -17,6 +17,7 @@ use shinglefs_protocol::{GroupId, Result, codec};
 use tokio::time::Instant;
 
 use crate::comparison::Verifier;
+use crate::rejoin::ApplyGate;
 use crate::store::{RaftLog, SnapshotFile, StoreError};
 use crate::types::{
     Entry, ErasedResponse, LogId, RaftTypes, SnapshotMeta, StoredMembership, get_entry_size_bytes,
@@ -56,6 +57,12 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
         0
     }
 
+    /// Returns the highest id of the external resources that the state refers to. Later resources
+    /// must get higher ids.
+    fn find_max_resource_id(&self) -> u64 {
+        0
+    }
+
     /// Called on a state from which a group starts again, and whose successors are lost. It must
     /// never issue an id or a version that they did. `term` exceeds all of their terms.
     fn skip_lost_ids(&mut self, _term: u64) {}
@@ -71,6 +78,7 @@ pub(crate) trait ErasedState: Any + Send + Sync {
     fn decode_chunk(&mut self, chunk: &[u8]) -> Result<(), StoreError>;
     fn skip_ids(&mut self, term: u64);
     fn estimate_size(&self) -> u64;
+    fn find_max_resource(&self) -> u64;
 }
 
 impl<S: StateMachine> ErasedState for S {
@@ -110,6 +118,10 @@ impl<S: StateMachine> ErasedState for S {
     fn estimate_size(&self) -> u64 {
         self.estimate_size_bytes()
     }
+
+    fn find_max_resource(&self) -> u64 {
+        self.find_max_resource_id()
+    }
 }
 
 pub(crate) struct SnapshotData {
@@ -142,6 +154,7 @@ pub(crate) struct AppliedState {
 pub(crate) struct RaftAdapter {
     pub applied: Arc<RwLock<AppliedState>>,
     pub verifier: Arc<Verifier>,
+    gate: Arc<ApplyGate>,
     initial_state: Arc<dyn ErasedState>,
     log: RaftLog,
     environment: Environment,
@@ -162,10 +175,16 @@ impl RaftAdapter {
         Self {
             applied: Arc::new(RwLock::new(applied)),
             verifier: Arc::default(),
+            gate: Arc::default(),
             initial_state: initial_state.into(),
             log,
             environment,
         }
+    }
+
+    /// Only the adapter that Raft uses needs the replica's `gate`.
+    pub fn with_gate(self, gate: Arc<ApplyGate>) -> Self {
+        Self { gate, ..self }
     }
 
     pub fn create_initial_state(&self) -> Box<dyn ErasedState> {
@@ -195,7 +214,7 @@ impl RaftAdapter {
         Ok(())
     }
 
-    async fn decode_snapshot(
+    pub async fn decode_snapshot(
         &self,
         file: &Arc<SnapshotFile>,
     ) -> Result<Box<dyn ErasedState>, StoreError> {
@@ -296,20 +315,31 @@ impl RaftStateMachine<RaftTypes> for RaftAdapter {
     {
         let mut batches = entries.ready_chunks(APPLY_BATCH_SIZE);
         while let Some(batch) = batches.next().await {
-            let mut replies = Vec::new();
-            {
-                let mut applied = self.applied.write();
-                for item in batch {
-                    let (entry, responder) = item?;
-                    if get_entry_size_bytes(&entry) > LARGE_ENTRY_BYTES {
-                        RwLockWriteGuard::bump(&mut applied);
+            let batch: Vec<_> = batch.into_iter().collect::<io::Result<_>>()?;
+            let mut batch = batch.into_iter().peekable();
+            while let Some(log_id) = batch.peek().map(|(entry, _)| entry.log_id) {
+                let (last_log_id, is_confirmed) = self.gate.wait_for_entry(&self.log, log_id).await;
+                let mut replies = Vec::new();
+                {
+                    let mut applied = self.applied.write();
+                    while let Some((entry, responder)) =
+                        batch.next_if(|(entry, _)| entry.log_id <= last_log_id)
+                    {
+                        if get_entry_size_bytes(&entry) > LARGE_ENTRY_BYTES {
+                            RwLockWriteGuard::bump(&mut applied);
+                        }
+                        let response = applied.apply_entry(entry).map_err(io::Error::other)?;
+                        replies.extend(responder.map(|responder| (responder, response)));
                     }
-                    let response = applied.apply_entry(entry).map_err(io::Error::other)?;
-                    replies.extend(responder.map(|responder| (responder, response)));
                 }
-            }
-            for (responder, response) in replies {
-                responder.send(response);
+                for (responder, response) in replies {
+                    // A response without a value is `NotLeader` for the proposer.
+                    responder.send(if is_confirmed {
+                        response
+                    } else {
+                        ErasedResponse::default()
+                    });
+                }
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -343,7 +373,7 @@ impl RaftStateMachine<RaftTypes> for RaftAdapter {
         };
         self.log
             .store
-            .publish_snapshot(self.log.replica, meta.clone(), data.file)
+            .publish_received_snapshot(self.log.replica, meta.clone(), data.file)
             .await?;
         self.replace_state(state, meta.clone());
         self.verifier.reset();

@@ -1,4 +1,4 @@
-//! The life cycle of a replica: recovery, Raft and its background tasks, and deletion.
+//! The life cycle of a replica: its rejoin, Raft and its background tasks, and deletion.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use crate::config::MIN_REPORTED_STALL_DURATION;
 use crate::group::GroupRegistry;
 use crate::network::ConnectionFactory;
-use crate::recovery::{Recovery, wait_for_removal};
+use crate::rejoin::{RejoinDriver, wait_for_removal};
 use crate::replacement::replace_voters;
 use crate::replica::{Replica, convert_raft_error};
 use crate::state_machine::RaftAdapter;
@@ -29,19 +29,20 @@ pub(crate) async fn run_replica(replica: &Arc<Replica>, registry: &dyn GroupRegi
         registry.create_state(group),
         replica.log.clone(),
         context.environment.clone(),
-    );
+    )
+    .with_gate(replica.apply_gate.clone());
     let run = async {
         if let Some(owner) = replica.find_other_owner() {
             tracing::warn!(%group, %owner, "the replica belongs to another node; it is deleted once its group has a leader");
             std::future::pending::<()>().await;
         }
-        let mut recovery = Recovery::new(replica);
+        let mut rejoin = RejoinDriver::new(replica)?;
         if replica.is_restarted {
             replica.log.complete_snapshot_installation()?;
-            futures::try_join!(recovery.adopt_term(), adapter.load_stored_snapshot())?;
+            futures::try_join!(rejoin.adopt_term(), adapter.load_stored_snapshot())?;
         }
         let seed = context.environment.generate_u64();
-        Ok(SeededRuntime::scope(seed, run_raft(replica, registry, &adapter, recovery)).await)
+        Ok(SeededRuntime::scope(seed, run_raft(replica, registry, &adapter, rejoin)).await)
     };
     let result = tokio::select! {
         biased;
@@ -76,6 +77,7 @@ impl Drop for RunningGuard<'_> {
         // The first poll signals the shutdown.
         let _ = self.raft.shutdown().now_or_never();
         self.replica.leadership.send_replace(None);
+        self.replica.apply_gate.end_all_terms();
         self.registry.remove_group(self.replica);
         let running = self.replica.running.write().take();
         if let Some((_, adapter)) = running {
@@ -88,7 +90,7 @@ async fn run_raft(
     replica: &Arc<Replica>,
     registry: &dyn GroupRegistry,
     adapter: &RaftAdapter,
-    mut recovery: Recovery<'_>,
+    mut rejoin: RejoinDriver<'_>,
 ) -> Result<()> {
     let config = Arc::new(replica.context.config.create_raft_config(replica.group));
     let network = ConnectionFactory(replica.clone());
@@ -112,7 +114,10 @@ async fn run_raft(
     let mut compaction = JoinSet::new();
     compaction.spawn({
         let (replica, raft, adapter) = (replica.clone(), raft.clone(), adapter.clone());
-        async move { replica.compact_log(&raft, &adapter).await }
+        async move {
+            let preservation = replica.maintain_preserved_state(&adapter);
+            futures::try_join!(replica.compact_log(&raft, &adapter), preservation).map(drop)
+        }
     });
     let wait_for_compaction = async {
         compaction
@@ -122,16 +127,19 @@ async fn run_raft(
             .map_err(convert_raft_error)?
     };
     let run_elections = async {
-        recovery.wait_for_catch_up().await?;
+        rejoin.wait_for_catch_up().await?;
         replica.run_election_timer(raft).await
     };
     futures::try_join!(
+        replica.confirm_entries(raft),
+        replica.share_marked_generation(),
         track_leadership(replica, raft),
         enforce_timeouts(replica, raft),
         run_elections,
         replace_voters(replica, raft),
         replica.transfer_leadership_when_unfit(),
         replica.run_comparisons(),
+        replica.record_pinned_ids(raft),
         track_progress(replica, raft),
         wait_for_compaction
     )?;

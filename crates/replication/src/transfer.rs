@@ -18,7 +18,7 @@ use crate::contacts::PeerReport;
 use crate::delay::{DelayEstimate, is_much_slower};
 use crate::messages::{MeasureRoundTrip, Readiness};
 use crate::network::PeerConnection;
-use crate::recovery::poll_replica;
+use crate::rejoin::poll_replica;
 use crate::replica::{Replica, convert_raft_error};
 use crate::types::Member;
 

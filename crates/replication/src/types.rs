@@ -36,6 +36,10 @@ pub struct Member {
     pub replica: ReplicaId,
     pub node: NodeId,
     pub address: Address,
+    /// `Some` if the replica has or preserves a divergent state. That state refers to no resource
+    /// with a higher id. See [`crate::StateMachine::find_max_resource_id`].
+    #[serde(default)]
+    pub max_pinned_id: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use shinglefs_cluster::ClusterConfig;
 use shinglefs_environment::Environment;
 use shinglefs_node::{Node, NodeDrive, NodeOptions};
 use shinglefs_protocol::{NodeId, Role};
-use shinglefs_replication::MarkFile;
+use shinglefs_replication::{MarkFile, MarkStorage};
 use shinglefs_storage::ReadCache;
 use shinglefs_zone::{DriveKind, open_device};
 use tokio::task::spawn_blocking;
@@ -67,12 +67,11 @@ async fn serve_node(config: &NodeConfig) -> Result<()> {
         .map(|path| open_drive(path, DriveKind::Data));
     let mut options = create_options(config);
     let mark_name = format!("{:x}-{}", config.cluster.id.0.0, config.node.id);
-    match MarkFile::open(Path::new("/dev/shm"), &mark_name) {
-        Ok(file) => options.replication.mark_storage = Some(Arc::new(file)),
-        Err(error) => {
-            tracing::warn!(%error, "cannot keep the log mark in /dev/shm, so each restart counts as a reboot")
-        }
+    let mark_file = MarkFile::open(&mark_name);
+    if let Some(error) = mark_file.find_error() {
+        tracing::error!(%error, "cannot keep the log mark, so each restart counts as a reboot");
     }
+    options.replication.mark_storage = Some(Arc::new(mark_file));
     let node = Node::start(
         options,
         Arc::new(network.clone()),
@@ -161,9 +160,6 @@ fn create_options(config: &NodeConfig) -> NodeOptions {
     }
     if let Some(period) = settings.metadata_copy_period {
         options.metadata_copy_period = period.0;
-    }
-    if let Some(period) = settings.peer_boot_timeout {
-        options.replication.recovery_timeout = period.0;
     }
     options
 }

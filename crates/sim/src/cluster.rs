@@ -308,8 +308,6 @@ impl Cluster {
         let mut options = NodeOptions::new(config, self.options.data_geometry.zone_size_bytes);
         options.cluster.lost_timeout = self.options.lost_timeout;
         options.replication.replacement_grace = self.options.lost_timeout;
-        // A simulated host takes no time to boot.
-        options.replication.recovery_timeout = Duration::from_secs(10);
         options.replication.mark_storage = Some(self.hosts[index].log_mark.clone());
         if let Some(capacity_bytes) = self.options.read_cache_bytes {
             options.drive.read_cache = shinglefs_storage::ReadCache::new(capacity_bytes);

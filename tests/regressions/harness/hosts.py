@@ -8,8 +8,10 @@ from harness.files import write_file
 
 def start_node_on_other_host(cluster: Cluster, node: int) -> None:
     """Start `node` with a directory of log marks that only this process sees."""
+    directories = f"/run/shinglefs-log-marks /dev/shm/shinglefs-log-marks-{os.geteuid()}*"
     script = (
-        f'mount -t tmpfs -o mode=700 tmpfs /dev/shm/shinglefs-log-marks-{os.geteuid()}; exec "$@"'
+        f"for path in {directories}; do"
+        ' if [ -d "$path" ]; then mount -t tmpfs -o mode=700 tmpfs "$path"; fi; done; exec "$@"'
     )
     command = [cluster.binary, "node", "--config", cluster.get_config_path(node)]
     pid = cluster.launcher.start_daemon(

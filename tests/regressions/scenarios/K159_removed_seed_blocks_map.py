@@ -25,7 +25,6 @@ def check_cluster(cluster):
     for node in blank_nodes:
         cluster.format_drive(node, "metadata")
     cluster.start_nodes(cluster.nodes)
-    # `local up` sets peer_boot_timeout to 10 s.
     if cluster.run_admin("wait-healthy --timeout 50")[0]:
         cluster.log_admin("status")
         cluster.log_admin("metadata list")

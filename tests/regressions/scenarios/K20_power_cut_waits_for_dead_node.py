@@ -1,5 +1,6 @@
-# Expected violation: with four of five nodes running, a creation is pending after
-"""After a power cut that destroys one node, all calls wait for peer_boot_timeout."""
+"""After a power cut that destroys one node, calls continue within 30 s, whatever
+`peer_boot_timeout` says.
+"""
 
 from harness.calls import Call
 from harness.files import write_file

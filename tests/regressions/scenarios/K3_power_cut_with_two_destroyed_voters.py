@@ -14,7 +14,6 @@ def check_cluster(cluster):
     cluster.cut_power(range(5))
     addresses = [cluster.read_config(node)["node"]["address"] for node in range(5)]
     cluster.start_nodes(range(3))
-    # `local up` sets peer_boot_timeout to 10 s.
     time.sleep(20)
     output = cluster.log_admin("status")[1]
     if not all(part in output for part in ("metadata recover --destroyed", *addresses[3:])):

@@ -29,7 +29,6 @@ def check_rename(cluster):
     cluster.kill_nodes([0, 1, 2])
     os.rename(f"{drive_path}.old", drive_path)
     cluster.start_nodes((0, 3, 4))
-    # `local up` sets peer_boot_timeout to 10 s.
     time.sleep(0 if IS_CONTROL else 20)
     cluster.start_nodes((1, 2))
     cluster.run_admin("wait-healthy --timeout 20")

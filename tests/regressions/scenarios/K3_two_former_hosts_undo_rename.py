@@ -1,4 +1,3 @@
-# Possible violation: ^the completed rename was undone|^the shard stalls on its old drives$
 """Two nodes run on other hosts while a third is down, and then fall back to their former hosts and
 those hosts' old metadata drives. Only the other two voters know their generations, and these start
 12 s late. The old log marks count as confirmed, and a completed rename is undone.

@@ -1,4 +1,3 @@
-# Possible violation: the completed mkdir was undone
 """Three voters commit a name. After a power cut, two of them have old metadata drives, and the
 third stays down. The group then serves a state without the name.
 """

@@ -164,6 +164,7 @@ async fn create_replicas(host: &Arc<ReplicaHost>, layout: Layout, node: NodeId) 
             replica: group_index << 32 | u64::from(node.0),
             node,
             address: layout.get_address(node),
+            max_pinned_id: None,
         }));
         let mut state = host.begin_restore(group)?;
         tokio::task::block_in_place(|| match group {

@@ -414,7 +414,7 @@ impl HealthCheck<'_> {
                 problems.add_problem(
                     Health::Degraded,
                     description,
-                    "Stop the writers, and verify the files before you erase a replica. Until then its shard reclaims no space, so writes and repairs can block. Drain its node if that will not return. See operations/metadata-recovery.md.",
+                    "Stop the writers, and verify the files before you erase a replica. Until then its shard keeps the space of all data that it had when the difference was found. Drain its node if that will not return. See operations/metadata-recovery.md.",
                 );
             }
             let (health, description) = if report.leader.is_none() {

@@ -263,6 +263,7 @@ impl Planner {
         let has_faulty_node = !self.usage.slow_drives.is_empty()
             || (map.nodes.values()).any(|node| node.liveness == NodeLiveness::Down);
         let input = SurveyInput {
+            max_pinned_allocation: self.leader.get_max_pinned_allocation(),
             topology: &self.topology,
             wall_time: self.cluster.environment().get_wall_time().into(),
             shard_written_bytes: self.written_bytes.value,

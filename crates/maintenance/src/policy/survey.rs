@@ -6,7 +6,9 @@ use std::time::Duration;
 use shinglefs_protocol::cluster::MaintenanceReport;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stream};
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, SegmentId};
+use shinglefs_protocol::{
+    AllocationId, BLOCK_SIZE_BYTES, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, SegmentId,
+};
 
 use super::cleaning::{scale_age, score_urgent_victim, score_victim};
 use super::overhead::Overhead;
@@ -44,6 +46,8 @@ pub struct SurveyInput<'a> {
     pub has_waiting_writer: bool,
     /// The open segments that no writer is using.
     pub idle_segments: BTreeSet<SegmentId>,
+    /// The zones up to this allocation are kept for a divergent replica, so a copy would not free them.
+    pub max_pinned_allocation: Option<AllocationId>,
     pub get_history: &'a (dyn Fn(SegmentId) -> TaskHistory + Sync),
 }
 
@@ -91,10 +95,12 @@ impl SurveyBuilder {
             self.survey
                 .add_faulty_segment(segment, faults, history, input);
         }
-        if !faults.is_unreadable() && !faults.is_pinned && !segment.is_retained() {
+        let is_pinned = faults.is_pinned
+            || Some(AllocationId(segment.layout.id.0)) <= input.max_pinned_allocation;
+        if !faults.is_unreadable() && !is_pinned && !segment.is_retained() {
             self.candidates.add_segment(segment, history, input);
         }
-        (self.overhead).add_segment(segment, faults.is_pinned, input.topology);
+        (self.overhead).add_segment(segment, is_pinned, input.topology);
     }
 
     pub fn finish_survey(mut self, input: &SurveyInput) -> Survey {
@@ -374,6 +380,7 @@ mod tests {
 
     fn run_survey(map: &ClusterMap, segments: &[Segment], adjust: fn(&mut SurveyInput)) -> Survey {
         let mut input = SurveyInput {
+            max_pinned_allocation: None,
             topology: &Topology::new(map, &Default::default()),
             wall_time: Timestamp {
                 seconds: 100,

@@ -113,7 +113,7 @@ impl ShardLeader {
         request: FindOrphanZones,
     ) -> Result<Vec<ColumnLocation>> {
         self.confirm_leadership().await?;
-        let orphans: Vec<_> = self.read_settled(|soft, state| {
+        let mut orphans: Vec<_> = self.read_settled(|soft, state| {
             let zones = request.zones.iter();
             let orphans = zones.filter(|(segment, location)| {
                 self.is_orphan_zone(soft, state, *segment, *location)
@@ -122,9 +122,8 @@ impl ShardLeader {
         })?;
         if !orphans.is_empty() {
             self.group.wait_for_live_voters().await?;
-            if self.group.has_divergent_voter() {
-                return Ok(Vec::new());
-            }
+            let max_pinned = self.get_max_pinned_allocation();
+            orphans.retain(|location| Some(location.allocation) > max_pinned);
         }
         Ok(orphans)
     }

@@ -12,9 +12,9 @@ use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{StreamExt, TryFutureExt};
 use imbl::OrdMap;
 use rustc_hash::FxHashMap;
-use shinglefs_protocol::DriveId;
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetFreedZone};
+use shinglefs_protocol::{AllocationId, DriveId};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::ShardLeader;
@@ -28,10 +28,17 @@ const MAX_RUNNING_TASK_COUNT: usize = 1024;
 const MAX_RUNNING_TASK_COUNT_PER_DRIVE: usize = 32;
 
 impl ShardLeader {
+    /// Returns the last allocation that a divergent state may refer to. No zone up to it is reset.
+    pub fn get_max_pinned_allocation(&self) -> Option<AllocationId> {
+        self.group.get_max_pinned_id().map(AllocationId)
+    }
+
     /// Counts the zones that wait for a reset, on the drives that `is_counted` accepts.
     pub fn count_pending_resets(&self, is_counted: impl Fn(DriveId) -> bool) -> usize {
         let tasks = self.group.read(|state| state.zone_tasks().clone());
+        let max_pinned = self.get_max_pinned_allocation();
         (tasks.iter())
+            .filter(|(location, _)| Some(location.allocation) > max_pinned)
             .filter(|(location, task)| **task == ZoneTask::Reset && is_counted(location.drive))
             .count()
     }
@@ -81,9 +88,11 @@ impl ShardLeader {
                 replication.push_back(self.group.wait_for_live_voters().map_ok(|()| tasks));
             }
             let map = self.cluster.get_map();
-            let are_resets_suspended = !tasks.is_empty() && self.group.has_divergent_voter();
+            let max_pinned = (!tasks.is_empty())
+                .then(|| self.get_max_pinned_allocation())
+                .flatten();
             for (location, task) in tasks {
-                if are_resets_suspended && task == ZoneTask::Reset {
+                if task == ZoneTask::Reset && Some(location.allocation) <= max_pinned {
                     continue;
                 }
                 if running.len() == MAX_RUNNING_TASK_COUNT {

@@ -377,6 +377,14 @@ impl StateMachine for ShardState {
         state
     }
 
+    fn find_max_resource_id(&self) -> u64 {
+        let zones = self.segments().values().flat_map(|segment| {
+            let absent_zones = segment.list_absent_zones().map(|(_, zone)| zone);
+            segment.layout.columns.iter().copied().chain(absent_zones)
+        });
+        zones.map(|zone| zone.allocation.0).max().unwrap_or(0)
+    }
+
     fn estimate_size_bytes(&self) -> u64 {
         let row_count = self.removed_ranges.count_rows() + self.explicit_times.count_rows();
         self.estimate_memory_bytes()

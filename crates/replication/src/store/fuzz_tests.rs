@@ -23,6 +23,7 @@ const GEOMETRY: DeviceGeometry = DeviceGeometry {
 fn encode_valid_batch() -> Vec<u8> {
     let header = ReplicaHeader {
         generations: Default::default(),
+        preserved: None,
         group: GroupId::ClusterMap,
         vote: Some(Vote::new(1, 1)),
         last_purged: Some(create_log_id(1, 1)),

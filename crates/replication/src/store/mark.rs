@@ -5,10 +5,7 @@
 //! of a current drive ends at the mark or one frame later.
 
 use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
-use std::path::Path;
-use std::{fmt, io};
+use std::fmt;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -16,13 +13,18 @@ use shinglefs_protocol::codec;
 use twox_hash::XxHash3_64;
 
 use super::{Generations, Store, StoreError, StoreState};
-use crate::lost_state::Freshness;
+use crate::rejoin::Freshness;
 use crate::types::ReplicaId;
 
 /// Memory that outlives the process. It must never return to an earlier content, but may be erased.
 pub trait MarkStorage: fmt::Debug + Send + Sync {
     fn read_mark(&self) -> Vec<u8>;
     fn write_mark(&self, bytes: &[u8]);
+
+    /// Returns why the last mark was not written.
+    fn find_error(&self) -> Option<String> {
+        None
+    }
 }
 
 /// The memory of a simulated host.
@@ -36,42 +38,6 @@ impl MarkStorage for MarkBuffer {
 
     fn write_mark(&self, bytes: &[u8]) {
         bytes.clone_into(&mut self.0.lock());
-    }
-}
-
-#[derive(Debug)]
-pub struct MarkFile(File);
-
-impl MarkFile {
-    /// Opens or creates the file `name` in this user's private directory below `tmpfs_directory`.
-    pub fn open(tmpfs_directory: &Path, name: &str) -> io::Result<Self> {
-        let uid = rustix::process::geteuid().as_raw();
-        let directory = tmpfs_directory.join(format!("shinglefs-log-marks-{uid}"));
-        (DirBuilder::new().recursive(true).mode(0o700)).create(&directory)?;
-        let metadata = directory.symlink_metadata()?;
-        if metadata.uid() != uid || metadata.mode() & 0o022 != 0 {
-            let reason = format!("other users can write to {}", directory.display());
-            return Err(io::Error::other(reason));
-        }
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false);
-        options.open(directory.join(name)).map(Self)
-    }
-}
-
-impl MarkStorage for MarkFile {
-    fn read_mark(&self) -> Vec<u8> {
-        let mut bytes = vec![0; self.0.metadata().map_or(0, |file| file.len()) as usize];
-        let result = self.0.read_exact_at(&mut bytes, 0);
-        result.map(|()| bytes).unwrap_or_default()
-    }
-
-    fn write_mark(&self, bytes: &[u8]) {
-        // A full tmpfs must not leave the previous mark in place.
-        let length = self.0.write_all_at(bytes, 0).map_or(0, |()| bytes.len());
-        if let Err(error) = self.0.set_len(length as u64) {
-            tracing::error!(%error, length, "cannot set the length of the log mark");
-        }
     }
 }
 
@@ -146,9 +112,16 @@ impl Store {
         Ok(())
     }
 
-    /// Records that the mark which matches the log of `replica` is outdated.
-    pub fn mark_as_old(&self, replica: ReplicaId) {
+    /// Records that the log of `replica` is an old copy. Returns false if that was known.
+    pub fn mark_as_old(&self, replica: ReplicaId) -> bool {
+        let was_old = self.get_freshness(replica) == Freshness::Old;
         self.set_freshness(replica, Freshness::Old);
+        !was_old
+    }
+
+    /// Returns why the log mark cannot be written.
+    pub fn find_mark_error(&self) -> Option<String> {
+        self.mark_storage.as_ref()?.find_error()
     }
 
     fn set_freshness(&self, replica: ReplicaId, freshness: Freshness) {
@@ -159,25 +132,5 @@ impl Store {
 
     pub(super) fn rewrite_mark(&self, state: &mut StoreState) {
         self.save_mark(state, state.mark.next_sequence);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
-    use super::*;
-
-    #[test]
-    fn mark_file_keeps_the_last_mark_and_needs_a_private_directory() {
-        let parent = tempfile::tempdir().unwrap();
-        let open_file = || MarkFile::open(parent.path(), "node");
-        let file = open_file().unwrap();
-        file.write_mark(b"a longer mark");
-        file.write_mark(b"last");
-        assert_eq!(open_file().unwrap().read_mark(), b"last");
-        let directory = parent.path().read_dir().unwrap().next().unwrap().unwrap();
-        std::fs::set_permissions(directory.path(), PermissionsExt::from_mode(0o777)).unwrap();
-        assert!(open_file().is_err());
     }
 }

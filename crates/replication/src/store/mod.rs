@@ -6,6 +6,7 @@
 //! - Commands and snapshots leave a reserve of free zones, so votes and reclamation still succeed
 //!   on a full drive.
 
+mod delegated_marks;
 mod displayed_plan;
 mod divergence;
 mod entry_table;
@@ -40,10 +41,12 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use delegated_marks::DelegatedMarks;
 pub use displayed_plan::PlanSummary;
+pub use divergence::PreservedState;
 pub use generations::{Generation, Generations};
 use mark::LogMark;
-pub use mark::{MarkBuffer, MarkFile, MarkStorage};
+pub use mark::{MarkBuffer, MarkStorage};
 pub use node_record::{FilesystemRecord, MemberList, NodeRecord, merge_revoked_serials};
 pub use raft_log::RaftLog;
 pub use record::ReplicaLog;
@@ -135,7 +138,9 @@ struct StoreState {
     displayed_plan: Option<PlanSummary>,
     tombstones: Tombstones,
     min_map_term: u64,
+    delegated_marks: DelegatedMarks,
     snapshots: BTreeMap<ReplicaId, Arc<SnapshotFile>>,
+    preserved_files: BTreeMap<ReplicaId, Arc<SnapshotFile>>,
     /// Number of the batch that `queue` will become.
     batch: u64,
     /// The batches below this number are durable.
@@ -183,10 +188,35 @@ impl StoreState {
         Ok(())
     }
 
+    fn queue_snapshot(
+        &mut self,
+        replica: ReplicaId,
+        meta: SnapshotMeta,
+        file: Arc<SnapshotFile>,
+    ) -> Result<(), StoreError> {
+        let mut is_published = false;
+        self.update_header(replica, |header| {
+            is_published = header
+                .snapshot
+                .as_ref()
+                .is_none_or(|(current, _)| current.last_log_id <= meta.last_log_id);
+            if is_published {
+                header.snapshot = Some((meta, file.get_layout()));
+            }
+        })?;
+        if is_published {
+            let previous = self.snapshots.insert(replica, file);
+            self.retire_snapshot(previous);
+        }
+        Ok(())
+    }
+
     fn delete_replica(&mut self, replica: ReplicaId) {
         self.queue_record(replica, Record::Delete);
         let snapshot = self.snapshots.remove(&replica);
         self.retire_snapshot(snapshot);
+        let preserved = self.preserved_files.remove(&replica);
+        self.retire_snapshot(preserved);
     }
 
     /// Drops `snapshot`, and so frees its zones, once the queued records are durable.
@@ -380,6 +410,7 @@ impl Store {
             last_purged: None,
             snapshot: None,
             generations: BTreeMap::new(),
+            preserved: None,
         };
         self.commit_update(|state| {
             state.queue_record(replica, Record::Replica(Box::new(header)));
@@ -411,6 +442,7 @@ impl Store {
             last_purged: meta.last_log_id,
             snapshot: Some((meta, file.get_layout())),
             generations: BTreeMap::new(),
+            preserved: None,
         };
         self.commit_update(|state| {
             if let Some(previous) = previous {
@@ -458,23 +490,7 @@ impl Store {
         meta: SnapshotMeta,
         file: Arc<SnapshotFile>,
     ) -> Result<(), StoreError> {
-        self.commit_update(|state| {
-            let mut is_published = false;
-            state.update_header(replica, |header| {
-                is_published = header
-                    .snapshot
-                    .as_ref()
-                    .is_none_or(|(current, _)| current.last_log_id <= meta.last_log_id);
-                if is_published {
-                    header.snapshot = Some((meta, file.get_layout()));
-                }
-            })?;
-            if is_published {
-                let previous = state.snapshots.insert(replica, file);
-                state.retire_snapshot(previous);
-            }
-            Ok(())
-        })
-        .await
+        self.commit_update(|state| state.queue_snapshot(replica, meta, file))
+            .await
     }
 }

@@ -11,10 +11,11 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{GroupId, codec};
 
+use super::divergence::PreservedState;
 use super::entry_table::{EntryTable, StoredEntry};
 use super::generations::Generations;
 use super::snapshot::SnapshotLayout;
-use super::{NodeRecord, PlanSummary, StoreError, Tombstones};
+use super::{DelegatedMarks, NodeRecord, PlanSummary, StoreError, Tombstones};
 use crate::types::{Entry, LogId, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
 /// Everything that is stored about a replica, except its entries.
@@ -26,6 +27,8 @@ pub struct ReplicaHeader {
     pub snapshot: Option<(SnapshotMeta, SnapshotLayout)>,
     #[serde(default)]
     pub generations: Generations,
+    #[serde(default)]
+    pub preserved: Option<PreservedState>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +52,8 @@ pub enum Record {
     Divergence(bool),
     /// Adds to the node's record. Its replica id is `NULL_REPLICA`.
     Node(Arc<NodeRecord>),
+    /// Replaces the marks of these groups. Its replica id is the same.
+    DelegatedMarks(DelegatedMarks),
 }
 
 /// Appends `record` to `batch`, prefixed with its length.
@@ -162,6 +167,7 @@ pub fn apply_record(logs: &mut ReplicaLogs, replica: ReplicaId, record: Record, 
         Record::Delete
         | Record::RevokedSerials(_)
         | Record::Node(_)
+        | Record::DelegatedMarks(_)
         | Record::DisplayedPlan(_)
         | Record::MinMapTerm(_)
         | Record::Tombstones(_) => drop(logs.remove(&replica)),

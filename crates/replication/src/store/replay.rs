@@ -11,9 +11,9 @@ use shinglefs_zone::{ZoneCondition, ZoneReport, ZonedDevice, list_unlabelled_zon
 
 use super::frame::{FrameHeader, FrameKind, FrameReader, Position};
 use super::record::{Record, ReplicaLogs, apply_record, decode_record};
-use super::snapshot::SnapshotFile;
+use super::snapshot::{SnapshotFile, SnapshotLayout};
 use super::writer::{LogWriter, LogZone};
-use super::{NodeRecord, PlanSummary, Store, StoreError, Tombstones};
+use super::{DelegatedMarks, NodeRecord, PlanSummary, Store, StoreError, Tombstones};
 
 #[derive(Default)]
 struct Replay {
@@ -24,6 +24,8 @@ struct Replay {
     tombstones: Tombstones,
     /// Also of a corrupt log, because no restore is ever undone.
     min_map_term: u64,
+    /// Also of a corrupt log, because they stay true.
+    delegated_marks: DelegatedMarks,
     zones: VecDeque<LogZone>,
     /// Sequence of the first frame of the current run.
     first_sequence: u64,
@@ -50,6 +52,7 @@ impl Replay {
                 first_sequence: header.sequence,
                 max_sequence: self.max_sequence,
                 min_map_term: self.min_map_term,
+                delegated_marks: std::mem::take(&mut self.delegated_marks),
                 node_record: std::mem::take(&mut self.node_record),
                 ..Self::default()
             };
@@ -83,6 +86,7 @@ impl Replay {
                     Record::DisplayedPlan(plan) => self.displayed_plan = plan.clone(),
                     Record::MinMapTerm(term) => self.min_map_term = self.min_map_term.max(*term),
                     Record::Tombstones(tombstones) => self.tombstones.extend(tombstones.clone()),
+                    Record::DelegatedMarks(marks) => self.delegated_marks.extend(marks),
                     _ => {}
                 }
                 apply_record(&mut self.logs, replica, record, self.batch);
@@ -151,6 +155,7 @@ pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
     store.update_node_record(|record| record.adopt(&replay.node_record));
     store.set_displayed_plan(replay.displayed_plan.take());
     store.raise_min_map_term(replay.min_map_term);
+    (store.state.lock()).queue_delegated_marks(std::mem::take(&mut replay.delegated_marks));
     store.restore_tombstones(std::mem::take(&mut replay.tombstones));
     let mut next_sequence = replay.max_sequence + 1;
     if let Some(last) = replay.last_header
@@ -202,12 +207,11 @@ fn adopt_replicas(
     let mut state = store.state.lock();
     state.batch = batch;
     for (replica, log) in logs {
-        let layout = log
-            .header
-            .as_ref()
-            .and_then(|header| header.snapshot.as_ref())
-            .map(|(_, layout)| layout);
-        let mut snapshot_zones = layout.iter().flat_map(|layout| &layout.zones);
+        let header = log.header.as_ref();
+        let layout = header.and_then(|header| Some(&header.snapshot.as_ref()?.1));
+        let preserved_layout = header.and_then(|header| Some(&header.preserved.as_ref()?.layout));
+        let layouts = layout.into_iter().chain(preserved_layout);
+        let mut snapshot_zones = layouts.flat_map(|layout| &layout.zones);
         let has_snapshot_zones = snapshot_zones.all(|(zone, length_bytes)| {
             zones
                 .get(zone)
@@ -221,15 +225,19 @@ fn adopt_replicas(
             state.queue_record(replica, Record::Delete);
             continue;
         }
-        if let Some(layout) = layout {
+        let mut adopt_file = |layout: &SnapshotLayout| {
             for (zone, _) in &layout.zones {
                 zones.remove(zone);
             }
-            state.snapshots.insert(
+            (
                 replica,
                 SnapshotFile::new(store.pool.clone(), layout.clone(), None),
-            );
-        }
+            )
+        };
+        state.snapshots.extend(layout.map(&mut adopt_file));
+        state
+            .preserved_files
+            .extend(preserved_layout.map(adopt_file));
         state.logs.insert(replica, log);
     }
 }

@@ -67,8 +67,11 @@ impl Store {
         let empty_bytes = self.compute_required_bytes(sizes_bytes.clone().map(|_| (0, 0)));
         let usable_bytes =
             (self.capacity_bytes.saturating_sub(empty_bytes)).max(self.pool.zone_size_bytes);
-        let excess_bytes =
-            self.compute_required_bytes(sizes_bytes) as f64 - self.capacity_bytes as f64;
+        let preserved_bytes =
+            (state.logs.values()).map(|log| self.round_to_zones(log.get_preserved_bytes()));
+        let excess_bytes = (self.compute_required_bytes(sizes_bytes) + preserved_bytes.sum::<u64>())
+            as f64
+            - self.capacity_bytes as f64;
         1.0 + excess_bytes / usable_bytes as f64
     }
 

@@ -73,6 +73,7 @@ impl LogWriter {
     fn measure_log(&self, store: &Store, state: &StoreState) -> (u64, u64) {
         const HEADER_ALLOWANCE_BYTES: u64 = 1024;
         const ENCODED_GROUP_PLAN_BYTES: u64 = 32;
+        const ENCODED_MARK_BYTES: u64 = 48;
         let live_bytes: u64 = state
             .logs
             .values()
@@ -92,6 +93,7 @@ impl LogWriter {
             older_bytes,
             live_bytes
                 + HEADER_ALLOWANCE_BYTES * state.tombstones.len() as u64
+                + ENCODED_MARK_BYTES * state.delegated_marks.len() as u64
                 + state.node_record.estimate_encoded_bytes()
                 + ENCODED_GROUP_PLAN_BYTES * state.displayed_plan.iter().flatten().count() as u64,
         )
@@ -263,6 +265,7 @@ fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
         state.queue_node_record();
         state.queue_tombstones();
         state.queue_min_map_term();
+        state.queue_delegated_marks(state.delegated_marks.clone());
         if state.displayed_plan.is_some() {
             state.queue_displayed_plan();
         }

@@ -60,7 +60,10 @@ async fn start_cluster_with_stopped_divergent_voters() -> Cluster {
 async fn assert_divergent_voters_are_kept(cluster: &Cluster, nodes: &[u32]) {
     sleep(2 * cluster.config.replacement_grace).await;
     let (_, leader) = cluster.wait_for_leader(GROUP).await;
-    assert!(leader.has_divergent_voter(), "no voter is divergent");
+    assert!(
+        leader.get_max_pinned_id().is_some(),
+        "no voter is divergent"
+    );
     wait_for_divergent_voters(cluster, nodes).await;
 }
 
@@ -121,12 +124,13 @@ async fn stopped_divergent_voter_is_kept_until_it_is_drained_or_erased() {
     cluster.drives[3] = cluster.create_drive();
     cluster.start_node(3).await;
     cluster.verify_voters(GROUP, &[0, 1, 2, 3, 5]).await;
-    assert!(!cluster.wait_for_leader(GROUP).await.1.has_divergent_voter());
+    assert_eq!(
+        cluster.wait_for_leader(GROUP).await.1.get_max_pinned_id(),
+        None
+    );
 }
 
-/// Expected failure, see journal/bugs/K296-served-state-destroys-the-correct-one.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no voter is divergent")]
 async fn new_leader_keeps_a_stopped_divergent_voter() {
     let mut cluster = start_divergent_cluster(0, 7).await;
     cluster.kill_node(3).await;
@@ -141,9 +145,7 @@ async fn new_leader_keeps_a_stopped_divergent_voter() {
     assert_divergent_voters_are_kept(&cluster, &[4]).await;
 }
 
-/// Expected failure, see journal/bugs/K296-served-state-destroys-the-correct-one.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no voter is divergent")]
 async fn divergent_voter_keeps_its_state_after_the_log_is_purged() {
     let mut cluster = start_cluster_with_stopped_divergent_voters().await;
     write_until_log_is_purged(&mut cluster).await;
@@ -159,6 +161,14 @@ async fn divergent_voter_keeps_its_state_after_the_log_is_purged() {
     write.await.expect("four running voters commit a write");
     cluster.start_node(follower).await;
     assert_divergent_voters_are_kept(&cluster, &[3, 4]).await;
+    cluster.crash_node(4).await;
+    cluster.start_node(4).await;
+    let (_, chunks) = (cluster.processes[&4]
+        .host
+        .export_preserved_state(GROUP)
+        .await)
+        .unwrap();
+    assert_eq!(chunks.count(), 0, "the divergent state was empty");
 }
 
 #[tokio::test(start_paused = true)]

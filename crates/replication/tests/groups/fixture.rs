@@ -141,7 +141,6 @@ impl Cluster {
             expected: BTreeMap::new(),
             config: ReplicationConfig {
                 replacement_grace: Duration::from_secs(30),
-                recovery_timeout: Duration::from_secs(10),
                 ..Default::default()
             },
             geometry,

@@ -31,13 +31,13 @@ async fn cluster_restart_with_two_blank_drives_needs_no_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn power_cut_with_one_silent_node_waits_for_recovery_timeout() {
+async fn power_cut_with_one_silent_node_waits_only_for_the_term_timeout() {
     let mut cluster = Cluster::start(2, 5).await;
     cluster.write_keys(GROUP, 0..100).await;
     cluster.crash_all_nodes().await;
     cluster.network.isolate_host(&get_name(0));
     let duration = restart_cluster(&mut cluster, 1..5).await;
-    assert!((9..15).contains(&duration.as_secs()), "{duration:?}");
+    assert!((2..5).contains(&duration.as_secs()), "{duration:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -71,7 +71,7 @@ async fn run_faults(seed: u64) -> (Duration, Vec<DeviceStatistics>) {
         }
         // One of the three rebooted replicas that answer could be old, so the isolated node is needed.
         if is_power_cut && matches!(faults[..], [0, 0 | 1] | [1, 0]) {
-            sleep(3 * cluster.config.recovery_timeout).await;
+            sleep(Duration::from_secs(30)).await;
             assert!(cluster.find_leader(GROUP).is_none());
             cluster.network.heal_partitions();
         }

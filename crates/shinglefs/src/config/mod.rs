@@ -16,8 +16,8 @@ use shinglefs_zone::DriveKind;
 use file::ensure_key;
 pub use file::{ConfigFile, KeyError, create_directory, save_config};
 pub use settings::{
-    Budget, Budgets, ClusterAccess, DEFAULT_METADATA_DRIVE_SIZE, EmulatorSettings,
-    MIN_PEER_BOOT_TIMEOUT, MountSettings, NodeSettings,
+    Budget, Budgets, ClusterAccess, DEFAULT_METADATA_DRIVE_SIZE, EmulatorSettings, MountSettings,
+    NodeSettings,
 };
 pub use shinglefs_bench::DriveModel;
 pub use values::{Endpoint, HexClusterId, Period, Size, ZoneSize, format_hex_id, parse_hex_id};

@@ -23,8 +23,6 @@ const MAX_DATA_ZONE_COUNT: u64 = 1 << 24;
 const MIN_METADATA_DRIVE_SIZE: Size = Size(16 << 20);
 /// A smaller `shard_memory` or `repair_bytes_per_second` is most likely a number without its unit.
 const MIN_NODE_LIMIT: Size = Size(64 << 10);
-/// Covers the start of a process on a host that is running.
-pub const MIN_PEER_BOOT_TIMEOUT: Period = Period(std::time::Duration::from_secs(10));
 pub const DEFAULT_METADATA_DRIVE_SIZE: Size = Size(512 << 20);
 
 pub(super) fn get_true() -> bool {
@@ -174,6 +172,7 @@ pub struct NodeSettings {
     pub scrub_period: Option<Period>,
     pub drive_timeout: Option<Period>,
     pub drive_wait: Option<Period>,
+    /// Has no effect. Configurations of earlier releases have it.
     pub peer_boot_timeout: Option<Period>,
     pub metadata_copy_period: Option<Period>,
     pub trash_retention: Option<Period>,
@@ -283,12 +282,6 @@ impl Budgets {
                 "expected at least {MIN_NODE_LIMIT}, got {size}"
             );
         }
-        let timeout = settings.peer_boot_timeout.unwrap_or(MIN_PEER_BOOT_TIMEOUT);
-        ensure_key!(
-            timeout.0 >= MIN_PEER_BOOT_TIMEOUT.0,
-            create_key("peer_boot_timeout"),
-            "expected at least {MIN_PEER_BOOT_TIMEOUT}, got {timeout}"
-        );
         self.read_cache
             .validate(create_key("read_cache"), settings.read_cache)?;
         self.cleaner_memory

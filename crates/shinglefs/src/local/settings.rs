@@ -172,8 +172,6 @@ impl LocalFlags {
             get_host_memory_bytes(),
         )?;
         node.grace_period = self.node_grace_period;
-        // All nodes are on this host, so none boots later than another.
-        node.peer_boot_timeout = Some(crate::config::MIN_PEER_BOOT_TIMEOUT);
         node.worker_threads = choose_worker_count(node_count, 8);
         mount.worker_threads = choose_worker_count(mount_count, MAX_DEFAULT_WORKER_COUNT);
         (definition.node_settings, definition.mount_settings) = (node, mount);

@@ -64,6 +64,9 @@ pub struct RecoverArguments {
     /// Start a shard that has no source without its files
     #[arg(long = "allow-empty")]
     is_empty_shard_allowed: bool,
+    /// Prefer the state that a replica preserved when it was found to differ
+    #[arg(long = "preserved")]
+    prefers_preserved_states: bool,
     /// Accept the stated loss and recover; without it, nothing changes
     #[arg(long = "accept-loss")]
     is_loss_accepted: bool,
@@ -189,6 +192,7 @@ fn describe_plan(plan: &GroupPlan) -> String {
     let source = &plan.source;
     let loss = match source {
         Source::Replica(..) => "the changes that this replica had not received".to_owned(),
+        Source::Preserved(..) => "its changes since the difference was found".to_owned(),
         Source::Copy(_, header) | Source::File(_, header) => describe_changes(header.time),
         Source::CachedMap(_) => "the changes that this node had not received".to_owned(),
         Source::Empty => "all of its files".to_owned(),
@@ -208,6 +212,7 @@ async fn recover_groups(arguments: RecoverArguments) -> Result<()> {
             arguments.destroyed_nodes.into_iter().map(|node| node.0),
         ),
         is_empty_shard_allowed: arguments.is_empty_shard_allowed,
+        prefers_preserved_states: arguments.prefers_preserved_states,
     };
     let deadline = Instant::now() + RESTORE_RETRY_TIMEOUT;
     let (survey, plans) = loop {

@@ -12,7 +12,7 @@ use shinglefs_sim::files::{create_path, generate_content, remove_path, write_fil
 use shinglefs_sim::{Cluster, ClusterOptions};
 use tokio::time::timeout;
 
-use crate::fixture::{verify_files, wait_for_status, write_files};
+use crate::fixture::{get_path, verify_files, wait_for_status, write_files};
 use crate::metadata_drives::{ROOT_GROUP, fetch_group_report, fetch_status};
 use crate::metadata_recovery::{destroy_metadata_drives, export_groups, recover_group};
 
@@ -218,9 +218,38 @@ fn space_is_reclaimed_without_a_divergent_replica() {
     replace_file_repeatedly(&[]);
 }
 
-/// Expected failure, see journal/bugs/K296-served-state-destroys-the-correct-one.md.
 #[test]
-#[should_panic(expected = "blocks for 30 s")]
 fn space_is_reclaimed_beside_a_divergent_replica() {
     replace_file_repeatedly(&[4]);
+}
+
+/// The served state lacks a file that node 0 has, and frees the file that both have.
+#[test]
+fn preserved_state_recovers_its_files_after_the_served_state_has_freed_them() {
+    let mut cluster = create_cluster(7, &[1, 2, 3, 4]);
+    verify_files(&mut cluster, &[100]);
+    cluster.run_for(Duration::from_secs(10));
+    cluster.run_on_client(0, async |client| {
+        remove_path(&client, &get_path(100), false).await.unwrap()
+    });
+    cluster.kill_process(0);
+    for node in 1..NODE_COUNT {
+        cluster.kill_process(node);
+        cluster.start_node(node);
+    }
+    cluster.run_for(Duration::from_secs(60));
+    cluster.start_node(0);
+    cluster.run_for(Duration::from_secs(60));
+    destroy_metadata_drives(&mut cluster, &[1, 2, 3, 4]);
+
+    let options = RecoveryOptions {
+        prefers_preserved_states: true,
+        ..RecoveryOptions::default()
+    };
+    let plan = recover_group(&mut cluster, ROOT_GROUP, options);
+    assert!(
+        matches!(plan.source, Source::Preserved(NodeId(0), _)),
+        "{plan:?}"
+    );
+    verify_files(&mut cluster, &[100, 200]);
 }

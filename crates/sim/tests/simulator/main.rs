@@ -4,6 +4,7 @@ mod change_times;
 mod checkpoint_faults;
 mod cleaner;
 mod cleaner_reserve;
+mod commit_delegates;
 mod creation_lease;
 mod credits;
 mod deletion;

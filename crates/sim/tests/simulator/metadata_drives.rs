@@ -1,15 +1,18 @@
-//! Metadata drives that hang, fill up, lag or return late.
+//! Metadata drives that hang, fill up, lag, return late or return as old copies.
 
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::{ClusterStatus, GroupReport, Health};
 use shinglefs_protocol::{FileError, GroupId, InodeId, Result, ShardId};
+use shinglefs_recovery::RecoveryOptions;
 use shinglefs_sim::files::{create_path, describe_inode, read_file, remove_path};
 use shinglefs_sim::{Cluster, ClusterOptions};
 
 use crate::fixture::{
-    create_options_without_trash, get_path, measure_duration, verify_files, write_files,
+    create_options_without_trash, get_path, measure_duration, verify_files, wait_for_status,
+    write_files,
 };
+use crate::metadata_recovery::recover_group;
 
 pub const ROOT_GROUP: GroupId = GroupId::Shard(ShardId::ROOT);
 
@@ -194,12 +197,8 @@ fn reset_waits_for_a_lagging_voter_but_not_for_a_hung_or_dead_one() {
 }
 
 #[test]
-fn cluster_restarts_unaided_without_one_voter_after_the_default_timeout() {
-    let options = ClusterOptions {
-        adjust_node_options: |options| options.replication = Default::default(),
-        ..ClusterOptions::default()
-    };
-    let mut cluster = Cluster::start(4, options);
+fn cluster_restarts_unaided_without_one_voter() {
+    let mut cluster = Cluster::start(4, ClusterOptions::default());
     write_files(&mut cluster, &[100_000]);
     let voters = list_voters(&mut cluster, ROOT_GROUP);
     for node in 0..cluster.options.node_count {
@@ -209,5 +208,104 @@ fn cluster_restarts_unaided_without_one_voter_after_the_default_timeout() {
         }
     }
     let duration = measure_duration(&mut cluster, |cluster| verify_files(cluster, &[100_000]));
-    assert!((180..200).contains(&duration.as_secs()), "{duration:?}");
+    assert!(duration < Duration::from_secs(20), "{duration:?}");
+}
+
+/// Returns a cluster without power. Nodes 3 and 4 lack the file of 200 bytes, as do the metadata
+/// drives of `old_nodes`, which were copied while they ran.
+fn create_stopped_cluster(seed: u64, old_nodes: &[usize], write_count: usize) -> Cluster {
+    let options = ClusterOptions {
+        node_count: 5,
+        shard_count: 1,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(seed, options);
+    write_files(&mut cluster, &[100]);
+    (3..5).for_each(|node| cluster.cut_power(node));
+    write_files(&mut cluster, &Vec::from_iter(1000..1000 + write_count));
+    let snapshots = Vec::from_iter(
+        (old_nodes.iter()).map(|&node| (node, cluster.hosts[node].drives[0].take_snapshot())),
+    );
+    write_files(&mut cluster, &[200]);
+    (0..3).for_each(|node| cluster.cut_power(node));
+    for (node, snapshot) in snapshots {
+        cluster.hosts[node].drives[0].restore_snapshot(&snapshot);
+    }
+    cluster
+}
+
+pub fn assert_shard_has_no_leader(cluster: &mut Cluster, nodes: &[usize]) {
+    for _ in 0..60 {
+        cluster.run_for(Duration::from_secs(1));
+        for &node in nodes {
+            let statuses = cluster.get_replica_host(node).unwrap().list_statuses();
+            let status = statuses.iter().find(|status| status.group == ROOT_GROUP);
+            assert_eq!(status.unwrap().leader, None, "node={node}");
+        }
+    }
+}
+
+#[test]
+fn two_old_drives_wait_for_the_only_voter_with_a_change() {
+    // With 200 writes, the marks move to further zones.
+    for (seed, write_count) in [(1, 0), (2, 1), (3, 200)] {
+        let mut cluster = create_stopped_cluster(seed, &[0, 1], write_count);
+        let nodes = [0, 1, 3, 4];
+        for _ in 0..2 {
+            nodes.iter().for_each(|&node| cluster.start_node(node));
+            assert_shard_has_no_leader(&mut cluster, &nodes);
+            nodes.iter().for_each(|&node| cluster.cut_power(node));
+        }
+        (0..5).for_each(|node| cluster.start_node(node));
+        verify_files(&mut cluster, &[100, 200]);
+    }
+}
+
+#[test]
+fn one_old_drive_and_one_dead_voter_recover_unaided() {
+    for old_nodes in [&[][..], &[0]] {
+        let mut cluster = create_stopped_cluster(4, old_nodes, 1);
+        [0, 1, 3, 4]
+            .into_iter()
+            .for_each(|node| cluster.start_node(node));
+        verify_files(&mut cluster, &[100, 200]);
+    }
+}
+
+#[test]
+fn three_old_drives_wait_for_a_recovery() {
+    let mut cluster = create_stopped_cluster(5, &[0, 1, 2], 1);
+    (0..5).for_each(|node| cluster.start_node(node));
+    assert_shard_has_no_leader(&mut cluster, &[0, 1, 2, 3, 4]);
+    recover_group(&mut cluster, ROOT_GROUP, RecoveryOptions::default());
+    verify_files(&mut cluster, &[100, 1000]);
+}
+
+#[test]
+fn commit_marks_take_zones_only_while_two_voters_lag() {
+    let count_used_zones = |cluster: &mut Cluster| {
+        let status = wait_for_status(cluster, |status| status.drives.len() >= 5);
+        let drives = status.drives.iter();
+        drives
+            .map(|drive| drive.zone_count - drive.empty_zone_count)
+            .sum::<u32>()
+    };
+    let options = ClusterOptions {
+        node_count: 5,
+        shard_count: 1,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(6, options);
+    cluster.run_for(Duration::from_secs(30));
+    let initial_count = count_used_zones(&mut cluster);
+    create_symlink(&mut cluster, 0).unwrap();
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(count_used_zones(&mut cluster), initial_count);
+    (3..5).for_each(|node| cluster.kill_process(node));
+    create_symlink(&mut cluster, 1).unwrap();
+    cluster.run_for(Duration::from_secs(2));
+    assert!(count_used_zones(&mut cluster) >= initial_count + 3);
+    (3..5).for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(count_used_zones(&mut cluster), initial_count);
 }

@@ -1,4 +1,4 @@
-//! An exhaustive check of [`compute_floor`] in a model of a five-voter group.
+//! An exhaustive check of [`Poll::compute_floor`] in a model of a five-voter group.
 //!
 //! The model has two terms. Each leader appends one entry, so a log is a set of terms. An RPC is one
 //! step, but a round of polling is not. Node 0 returns with an old drive, and node 1 is the second
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stateright::{Checker, Model, Property};
 
-use super::{Floor, Freshness, PollResult, compute_floor};
+use super::rules::{Evidence, Floor, Freshness, Poll, PollResult, WitnessResult};
 use crate::types::{LogId, create_log_id};
 
 const NODE_COUNT: usize = 5;
@@ -25,7 +25,7 @@ enum SecondFailure {
     Silent,
     BlankDrive,
     OldDrive,
-    /// Nodes 1 and 2 boot late, also after the recovery timeout.
+    /// Nodes 1 and 2 boot late.
     LateBoot,
 }
 
@@ -112,6 +112,17 @@ enum Action {
 
 fn get_last_log_id(log: u8) -> Option<LogId> {
     Some(create_log_id(log.checked_ilog2()?.into(), 0))
+}
+
+/// An old drive leaves no evidence here, as if all drives of its node were old.
+fn create_evidence(is_current: bool) -> Evidence {
+    Evidence {
+        freshness: match is_current {
+            true => Freshness::Current,
+            false => Freshness::Unknown,
+        },
+        ..Evidence::default()
+    }
 }
 
 impl State {
@@ -268,20 +279,17 @@ impl GroupModel {
         let get_result = |peer: usize| match self.second_failure {
             _ if peer <= 1 && round.has_peer_restarted => PollResult::Pending,
             _ if round.answered_nodes & 1 << peer != 0 => PollResult::Known {
-                freshness: match state.nodes[peer].has_failed {
-                    true => Freshness::Unknown,
-                    false => Freshness::Current,
-                },
+                evidence: create_evidence(!state.nodes[peer].has_failed),
                 term: round.term.into(),
                 last_log_id: get_last_log_id(round.log),
                 is_confirmed_leader: round.has_confirmed_leader,
                 is_leader_silent: !round.has_leader_contact,
             },
             SecondFailure::LateBoot if peer <= 2 && round.has_term_timeout_elapsed => {
-                PollResult::TimedOut
+                PollResult::Silent
             }
             _ if peer != 1 => PollResult::Pending,
-            SecondFailure::Silent if round.has_term_timeout_elapsed => PollResult::TimedOut,
+            SecondFailure::Silent if round.has_term_timeout_elapsed => PollResult::Silent,
             SecondFailure::BlankDrive if round.had_peer_failed => PollResult::Lost,
             SecondFailure::BlankDrive
                 if state.nodes[1].role == Role::Blank
@@ -296,16 +304,19 @@ impl GroupModel {
             .map(|peer| (peer as u64, get_result(peer)))
             .collect();
         let voters = BTreeSet::from_iter(0..NODE_COUNT as u64);
-        let floor = compute_floor(
-            index as u64,
-            match self.omission {
-                Some(Omission::BootWait | Omission::BootWaitAndResetDelay) => Freshness::Current,
-                _ => Freshness::Unknown,
-            },
-            &[voters],
-            &poll_results,
-            round.has_term_timeout_elapsed,
-        )?;
+        let poll = Poll {
+            delegated_marks: &Default::default(),
+            replica: index as u64,
+            evidence: create_evidence(matches!(
+                self.omission,
+                Some(Omission::BootWait | Omission::BootWaitAndResetDelay)
+            )),
+            last_log_id: get_last_log_id(node.log),
+            voter_sets: &[voters],
+            results: poll_results,
+            witnesses: WitnessResult::Answered,
+        };
+        let floor = poll.compute_floor(round.has_term_timeout_elapsed)?;
         state.nodes[index] = Node {
             term: if self.includes_rule(Omission::TermAdoption) {
                 floor.term as u8

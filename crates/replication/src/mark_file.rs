@@ -1,0 +1,222 @@
+//! The file that holds a node's log mark.
+//!
+//! Invariants:
+//! - Its directory is private, and no other user can occupy that directory's name in advance.
+//! - It is in a tmpfs, so a write never blocks and a reboot erases it.
+
+use std::fs::{DirBuilder, File, Metadata};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+
+use crate::store::MarkStorage;
+
+const TMPFS_MAGIC: u64 = 0x0102_1994;
+const DIRECTORY_NAME: &str = "shinglefs-log-marks";
+
+/// Where a process may keep its marks.
+struct Locations {
+    /// Directories in which only this user or root creates names, best first.
+    runtime_directories: Vec<PathBuf>,
+    /// Used if there is none of those.
+    shared_directory: PathBuf,
+}
+
+fn is_private_directory(metadata: &Metadata) -> bool {
+    let uid = rustix::process::geteuid().as_raw();
+    metadata.is_dir() && metadata.uid() == uid && metadata.mode() & 0o022 == 0
+}
+
+impl Locations {
+    fn from_system() -> Self {
+        let mut runtime_directories: Vec<PathBuf> = match rustix::process::geteuid().as_raw() {
+            0 => vec!["/run".into()],
+            uid => vec![
+                Path::new("/run").join(DIRECTORY_NAME),
+                format!("/run/user/{uid}").into(),
+            ],
+        };
+        runtime_directories.retain(|path| {
+            rustix::fs::statfs(path).is_ok_and(|filesystem| filesystem.f_type as u64 == TMPFS_MAGIC)
+        });
+        Self {
+            runtime_directories,
+            shared_directory: "/dev/shm".into(),
+        }
+    }
+
+    fn create_directory(&self) -> io::Result<PathBuf> {
+        for parent in &self.runtime_directories {
+            if !(parent.metadata()).is_ok_and(|metadata| is_private_directory(&metadata)) {
+                continue;
+            }
+            // systemd creates the directory itself for a unit with `User=`.
+            let directory = match parent.ends_with(DIRECTORY_NAME) {
+                true => parent.clone(),
+                false => parent.join(DIRECTORY_NAME),
+            };
+            match (DirBuilder::new().recursive(true).mode(0o700)).create(&directory) {
+                Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => continue,
+                result => result.map_err(|error| add_path(&directory, error))?,
+            }
+            if !is_private_directory(&directory.symlink_metadata()?) {
+                let reason = format!("other users can write to {}", directory.display());
+                return Err(io::Error::other(reason));
+            }
+            return Ok(directory);
+        }
+        (self.create_shared_directory()).map_err(|error| add_path(&self.shared_directory, error))
+    }
+
+    /// Returns this user's oldest directory, after creating one if there is none. Its name has a random
+    /// suffix if another user has taken the plain one.
+    fn create_shared_directory(&self) -> io::Result<PathBuf> {
+        let prefix = format!("{DIRECTORY_NAME}-{}", rustix::process::geteuid().as_raw());
+        let find_directory = || {
+            let entries = self.shared_directory.read_dir()?.flatten();
+            let directories = entries
+                .filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix))
+                .filter_map(|entry| {
+                    let metadata = entry.metadata().ok().filter(is_private_directory)?;
+                    Some((metadata.created().ok(), metadata.ino(), entry.path()))
+                });
+            io::Result::Ok(directories.min().map(|(.., path)| path))
+        };
+        drop((DirBuilder::new().mode(0o700)).create(self.shared_directory.join(&prefix)));
+        if let Some(directory) = find_directory()? {
+            return Ok(directory);
+        }
+        let created = (tempfile::Builder::new().prefix(&format!("{prefix}-")))
+            .rand_bytes(16)
+            .permissions(PermissionsExt::from_mode(0o700))
+            .tempdir_in(&self.shared_directory)?;
+        // Nodes that start together each create one, and all select the same.
+        match find_directory()? {
+            Some(directory) if directory != created.path() => Ok(directory),
+            _ => Ok(created.keep()),
+        }
+    }
+}
+
+fn add_path(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+#[derive(Debug)]
+pub struct MarkFile {
+    /// The file and its path, or why it cannot be opened.
+    file: Result<(File, PathBuf), String>,
+    write_error: Mutex<Option<String>>,
+}
+
+impl MarkFile {
+    /// Opens or creates the file `name`. A failure is reported by [`MarkStorage::find_error`].
+    pub fn open(name: &str) -> Self {
+        Self::open_in(&Locations::from_system(), name)
+    }
+
+    fn open_in(locations: &Locations, name: &str) -> Self {
+        let open_file = || {
+            let path = locations.create_directory()?.join(name);
+            let mut options = File::options();
+            options.read(true).write(true).create(true).truncate(false);
+            let file = options
+                .open(&path)
+                .map_err(|error| add_path(&path, error))?;
+            Ok((file, path))
+        };
+        Self {
+            file: open_file().map_err(|error: io::Error| error.to_string()),
+            write_error: Mutex::default(),
+        }
+    }
+}
+
+impl MarkStorage for MarkFile {
+    fn read_mark(&self) -> Vec<u8> {
+        let read_file = |(file, _): &(File, _)| {
+            let mut bytes = vec![0; file.metadata().ok()?.len() as usize];
+            file.read_exact_at(&mut bytes, 0).ok().map(|()| bytes)
+        };
+        self.file
+            .as_ref()
+            .ok()
+            .and_then(read_file)
+            .unwrap_or_default()
+    }
+
+    fn write_mark(&self, bytes: &[u8]) {
+        let Ok((file, path)) = &self.file else { return };
+        let result = file.write_all_at(bytes, 0);
+        // A full filesystem must not leave the previous mark in place.
+        let length = result.as_ref().map_or(0, |()| bytes.len());
+        let error = result.and(file.set_len(length as u64)).err();
+        *self.write_error.lock() = error.map(|error| add_path(path, error).to_string());
+    }
+
+    fn find_error(&self) -> Option<String> {
+        match &self.file {
+            Ok(_) => self.write_error.lock().clone(),
+            Err(reason) => Some(reason.clone()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{create_dir, set_permissions};
+
+    use super::*;
+
+    fn create_locations(parent: &Path, has_runtime_directory: bool) -> Locations {
+        Locations {
+            runtime_directories: Vec::from_iter(has_runtime_directory.then(|| parent.into())),
+            shared_directory: parent.into(),
+        }
+    }
+
+    fn open_file(locations: &Locations) -> MarkFile {
+        MarkFile::open_in(locations, "node")
+    }
+
+    fn create_public_directory(path: PathBuf) {
+        create_dir(&path).unwrap();
+        set_permissions(path, PermissionsExt::from_mode(0o777)).unwrap();
+    }
+
+    #[test]
+    fn last_mark_survives_a_restart() {
+        for has_runtime_directory in [true, false] {
+            let parent = tempfile::tempdir().unwrap();
+            let locations = create_locations(parent.path(), has_runtime_directory);
+            let file = open_file(&locations);
+            file.write_mark(b"a longer mark");
+            file.write_mark(b"last");
+            assert_eq!(file.find_error(), None);
+            assert_eq!(open_file(&locations).read_mark(), b"last");
+        }
+    }
+
+    #[test]
+    fn occupied_name_in_the_shared_directory_does_not_disable_the_mark() {
+        let parent = tempfile::tempdir().unwrap();
+        let name = format!("{DIRECTORY_NAME}-{}", rustix::process::geteuid().as_raw());
+        create_public_directory(parent.path().join(&name));
+        let locations = create_locations(parent.path(), false);
+        open_file(&locations).write_mark(b"mark");
+        assert_eq!(open_file(&locations).read_mark(), b"mark");
+        assert_eq!(parent.path().join(name).read_dir().unwrap().count(), 0);
+    }
+
+    #[test]
+    fn public_runtime_directory_is_reported() {
+        let parent = tempfile::tempdir().unwrap();
+        create_public_directory(parent.path().join(DIRECTORY_NAME));
+        let file = open_file(&create_locations(parent.path(), true));
+        file.write_mark(b"mark");
+        assert!(file.find_error().unwrap().contains("other users can write"));
+        assert_eq!(file.read_mark(), b"");
+    }
+}

@@ -1,0 +1,36 @@
+//! When a restarted replica may take part in Raft again (I10).
+//!
+//! Raft assumes that a voter forgets nothing, but a node can return with an old copy of its metadata
+//! drive. [`state::Rejoin`] decides from the peers' answers and from three kinds of evidence, and no
+//! timeout replaces any of them:
+//!
+//! | Evidence | Stored in | Shows |
+//! |---|---|---|
+//! | Log mark | The host's memory | Whether the drive is the one that the previous process wrote |
+//! | Generation | The peers' logs; the data drives while a peer is silent | That the replica has run since this drive was written |
+//! | Commit mark | The node's data drives, or the logs of the delegates that those name | That an entry was committed which only a bare majority held |
+//!
+//! `rules`, `state`, `quorum` and `confirmer` do no I/O, and the two models check the first three.
+//! `driver`, `poll` and
+//! `confirmation` perform their actions. journal/lost-state.md gives the reason for each condition.
+
+mod commit_marks;
+mod confirmation;
+mod confirmer;
+mod delegates;
+mod driver;
+#[cfg(test)]
+mod interleaving_model;
+mod poll;
+#[cfg(test)]
+mod power_cut_model;
+mod quorum;
+mod rules;
+mod state;
+
+pub(crate) use commit_marks::CommitMark;
+pub use commit_marks::{CommitMarks, Mark, MarkCoverage};
+pub(crate) use confirmation::ApplyGate;
+pub(crate) use driver::RejoinDriver;
+pub(crate) use poll::{poll_replica, wait_for_removal};
+pub(crate) use rules::{Evidence, Floor, Freshness};

@@ -50,8 +50,11 @@ pub struct MountOptions {
     pub is_page_cache_bypassed: bool,
     /// The memory for the data of writes that wait for the write buffer.
     pub stalled_write_bytes: usize,
-    /// Where such data waits above `stalled_write_bytes`, in unnamed files. So do the copies of mapped pages.
+    /// Where such data waits above `stalled_write_bytes`, in unnamed files. So do the copies of written pages.
     pub spill_directory: PathBuf,
+    /// The memory for the copies of pages that have been read of files that are open for writing. It limits
+    /// how many of those the kernel caches.
+    pub filled_page_bytes: usize,
     /// The memory for the inodes that the kernel caches.
     pub node_bytes: u64,
     /// Whether setuid bits and device nodes take effect. Off, because whoever controls any mount
@@ -78,6 +81,7 @@ impl Default for MountOptions {
             spill_directory: std::env::var_os("TMPDIR")
                 .unwrap_or("/var/tmp".into())
                 .into(),
+            filled_page_bytes: 256 << 20,
             node_bytes: 128 << 20,
             is_privileged_content_allowed: false,
             root: MountRoot::default(),

@@ -21,13 +21,19 @@ use crate::credential_updates::{follow_renewals, follow_revocations};
 use crate::mount_point::{
     check_fuse_device, detach_mount, is_dead_mount, is_fuse_mount, replace_dead_mount,
 };
-use crate::process::{count_cores, limit_free_memory, run_on_workers, watch_termination};
+use crate::process::{
+    count_cores, get_host_memory_bytes, limit_free_memory, run_on_workers, watch_termination,
+};
 
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
 /// Sessions and segment leases that are not released in this time expire by themselves.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 pub const MAX_SHUTDOWN_TIME: Duration = FLUSH_TIMEOUT.saturating_add(CLOSE_TIMEOUT);
 pub const MAX_DEFAULT_WORKER_COUNT: usize = 16;
+/// The copies of filled pages can take this fraction of the host's memory, unless `memory` is set.
+const FILLED_PAGE_DIVISOR: u64 = 32;
+/// It exceeds the readahead in progress, so that an eviction leaves readers time to use their pages.
+const MIN_FILLED_PAGE_BYTES: u64 = 64 << 20;
 
 #[derive(clap::Args)]
 pub struct MountArguments {
@@ -192,6 +198,10 @@ async fn serve_mount(
         settings.allow_setuid == Some(true) && !arguments.flags.is_privileged_content_denied;
     options.is_page_cache_bypassed = settings.direct_io == Some(true);
     options.node_bytes = get_budgets(config).inode_table_bytes;
+    options.filled_page_bytes = match settings.memory {
+        Some(memory) => memory.0.max(MIN_FILLED_PAGE_BYTES),
+        None => (get_host_memory_bytes() / FILLED_PAGE_DIVISOR).max(MIN_FILLED_PAGE_BYTES),
+    } as usize;
     options.is_read_only = arguments.flags.is_read_only;
     options.is_execution_denied = arguments.flags.is_execution_denied;
     options.source = arguments.source.clone();

@@ -2,6 +2,7 @@
 
 import collections
 import errno
+import glob
 import os
 import random
 import time
@@ -97,3 +98,8 @@ class Dataset:
     def count_bad_files(self):
         """Return the number of bad files by result."""
         return dict(collections.Counter(self.find_bad_files(self.sizes).values()))
+
+
+def list_unnamed_files(pid):
+    paths = filter(os.path.isfile, glob.glob(f"/proc/{pid}/fd/*"))
+    return [path for path in paths if os.stat(path).st_nlink == 0]

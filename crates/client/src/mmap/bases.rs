@@ -26,6 +26,8 @@ struct Block {
 pub struct PageBases {
     blocks: FxHashMap<u64, Block>,
     page_count: usize,
+    /// Of those pages, the ones that have only been read.
+    filled_page_count: usize,
     is_retiring: bool,
 }
 
@@ -64,7 +66,10 @@ impl PageBases {
                 block.data_version = data_version;
             }
             for (entry, copy) in block.copies[index..].iter_mut().zip(copies) {
-                self.page_count += usize::from(entry.replace(copy.clone()).is_none());
+                let old_copy = entry.replace(copy.clone());
+                self.page_count += usize::from(old_copy.is_none());
+                self.filled_page_count += usize::from(copy.is_filled());
+                self.filled_page_count -= usize::from(old_copy.is_some_and(|old| old.is_filled()));
             }
             block.is_retired = false;
             (block_index, index, copies) = (block_index + 1, 0, &copies[count..]);
@@ -81,16 +86,32 @@ impl PageBases {
         let is_due = !self.is_retiring
             && (self.blocks.len() >= MAX_BLOCK_COUNT || self.page_count >= max_page_count);
         if is_due {
-            self.is_retiring = true;
-            (self.blocks.values_mut()).for_each(|block| block.is_retired = true);
+            self.retire_blocks();
         }
         is_due
+    }
+
+    /// Returns how many filled pages [`Self::retire_blocks`] would free.
+    pub fn count_evictable_pages(&self) -> usize {
+        if self.is_retiring {
+            0
+        } else {
+            self.filled_page_count
+        }
+    }
+
+    /// Begins a retirement that is not due.
+    pub fn retire_blocks(&mut self) {
+        self.is_retiring = true;
+        (self.blocks.values_mut()).for_each(|block| block.is_retired = true);
     }
 
     pub fn finish_retirement(&mut self) {
         self.blocks.retain(|_, block| !block.is_retired);
         let copies = self.blocks.values().flat_map(|block| block.copies.iter());
-        (self.page_count, self.is_retiring) = (copies.flatten().count(), false);
+        let copies = copies.flatten();
+        self.filled_page_count = copies.clone().filter(|copy| copy.is_filled()).count();
+        (self.page_count, self.is_retiring) = (copies.count(), false);
     }
 }
 

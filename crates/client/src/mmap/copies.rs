@@ -1,17 +1,21 @@
 //! Immutable copies of mapped pages: the bases for merges, and the stores that have been refused.
 //!
-//! The kernel reports no eviction and accepts any number of stores. So the copies above
+//! The kernel reports no eviction and accepts any number of stores. So the copies of written pages above
 //! [`MAX_MEMORY_PAGE_COUNT`] are in one [`SpillFile`], which the host caches as memory allows. If that
 //! file has no space, they stay in memory, and the mount drops cached pages to free their bases.
+//!
+//! A page that has only been read never reaches that file. [`super::eviction`] bounds the memory of those.
 
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
+use super::eviction::Evictor;
 use super::merge::{PAGE_BYTES, Page, hash_page, pad_page};
 use super::spill::{RecordSeal, SpillFile};
 
@@ -27,6 +31,8 @@ const MIN_FREE_BYTES: u64 = 1 << 30;
 #[derive(Default)]
 pub(crate) struct PageStore {
     pub spill_directory: OnceLock<PathBuf>,
+    pub(super) evictor: OnceLock<Evictor>,
+    filled_page_count: AtomicUsize,
     state: Mutex<StoreState>,
 }
 
@@ -45,6 +51,8 @@ enum Location {
     Zeros,
     /// It has the store whose limit it counts towards.
     Memory(Box<Page>, Option<Arc<PageStore>>),
+    /// The page of a fill.
+    Filled(Box<Page>, Arc<PageStore>),
     /// It has the index of its slot.
     File(u64, RecordSeal, Arc<PageStore>),
 }
@@ -53,6 +61,7 @@ impl Drop for Location {
     fn drop(&mut self) {
         match self {
             Self::Memory(_, Some(store)) => store.state.lock().memory_page_count -= 1,
+            Self::Filled(_, store) => _ = store.filled_page_count.fetch_sub(1, Ordering::Relaxed),
             Self::File(slot, _, store) => store.free_slots(*slot..*slot + 1),
             _ => {}
         }
@@ -79,6 +88,18 @@ impl PageCopy {
         self.0.0
     }
 
+    pub(super) fn is_filled(&self) -> bool {
+        matches!(self.0.1, Location::Filled(..))
+    }
+
+    /// Returns a copy that counts as written, for the base of stores, which an eviction does not free.
+    pub(super) fn into_written(self) -> Self {
+        match &self.0.1 {
+            Location::Filled(page, store) => store.copy_pages(&**page).remove(0),
+            _ => self,
+        }
+    }
+
     pub fn exceeds_memory_limit(&self) -> bool {
         matches!(&self.0.1, Location::Memory(_, Some(store))
             if store.state.lock().memory_page_count > MAX_OVERFLOW_PAGE_COUNT)
@@ -89,7 +110,7 @@ impl PageCopy {
         let mut page = [0; PAGE_BYTES];
         match &self.0.1 {
             Location::Zeros => Some(page),
-            Location::Memory(page, _) => Some(**page),
+            Location::Memory(page, _) | Location::Filled(page, _) => Some(**page),
             Location::File(slot, seal, store) => {
                 let file = store.state.lock().file.clone()?;
                 let result = file.read_record(slot * PAGE_BYTES as u64, seal, &mut page);
@@ -100,7 +121,23 @@ impl PageCopy {
 }
 
 impl PageStore {
-    /// Returns one copy for each page of `content`. The last one is padded with zeros.
+    /// Returns one copy in memory for each of the whole `pages` of a fill.
+    pub(super) fn copy_filled_pages(self: &Arc<Self>, pages: &[u8]) -> Vec<PageCopy> {
+        let copy_page = |page: &Page| {
+            if *page == [0; PAGE_BYTES] {
+                return PageCopy::new(page, Location::Zeros);
+            }
+            self.filled_page_count.fetch_add(1, Ordering::Relaxed);
+            PageCopy::new(page, Location::Filled(Box::new(*page), self.clone()))
+        };
+        Vec::from_iter(pages.as_chunks().0.iter().map(copy_page))
+    }
+
+    pub(super) fn get_filled_page_count(&self) -> usize {
+        self.filled_page_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns one copy for each page of the written `content`. The last one is padded with zeros.
     pub fn copy_pages(self: &Arc<Self>, content: &[u8]) -> Vec<PageCopy> {
         let (pages, rest) = content.as_chunks::<PAGE_BYTES>();
         let last_page = (!rest.is_empty()).then(|| pad_page(rest));

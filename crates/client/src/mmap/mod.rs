@@ -7,6 +7,7 @@ mod bases;
 mod changes;
 mod conflicts;
 mod copies;
+mod eviction;
 mod merge;
 mod padding;
 mod refusals;
@@ -52,6 +53,14 @@ struct State {
     /// Every page includes the changes up to this version.
     page_version: u64,
     padding: Padding,
+}
+
+impl State {
+    fn finish_retirement(&mut self) {
+        self.bases.finish_retirement();
+        let has_base = |range: &Range<u64>| self.bases.get_base(range.start).is_some();
+        self.padding.retain_ranges(has_base);
+    }
 }
 
 /// Splits `length_bytes` at `offset` into the offset of each page, and the indexes in the page and in the bytes.
@@ -109,7 +118,7 @@ fn add_cached_writes(
 }
 
 impl Client {
-    /// Lets the copies of mapped pages exceed their memory limit, in an unnamed file in `directory`.
+    /// Lets the copies of written pages exceed their memory limit, in an unnamed file in `directory`.
     pub fn set_spill_directory(&self, directory: PathBuf) {
         (self.state.page_store.spill_directory).get_or_init(|| directory);
     }
@@ -168,8 +177,15 @@ impl File {
                 padding.remove_range(range.clone());
                 padding.add_range(end_offset..range.end);
             }
-            content.resize((range.end - range.start) as usize, 0);
-            self.record_bases(range.start, &content, data_version);
+            let length_bytes = (range.end - range.start) as usize;
+            content.resize(length_bytes.next_multiple_of(PAGE_BYTES), 0);
+            let copies = (self.inode.client.state.page_store).copy_filled_pages(&content);
+            (self.inode.mapped_pages.state.lock().bases).set_bases(
+                range.start,
+                &copies,
+                data_version,
+            );
+            self.inode.client.evict_filled_pages();
         }
     }
 
@@ -237,10 +253,7 @@ impl File {
     }
 
     pub fn finish_base_retirement(&self) {
-        let state = &mut *self.inode.mapped_pages.state.lock();
-        state.bases.finish_retirement();
-        let has_base = |range: &Range<u64>| state.bases.get_base(range.start).is_some();
-        state.padding.retain_ranges(has_base);
+        self.inode.mapped_pages.state.lock().finish_retirement();
     }
 
     /// Call it when the kernel's request for a change of `range` arrives.
@@ -338,7 +351,8 @@ impl File {
             let (base, base_version) = state.bases.get_base(offset).unzip();
             data_version = data_version.min(base_version.unwrap_or(0));
             let (range, page) = (offset..offset + indexes.len() as u64, &pages[indexes]);
-            let base = base.map(|base| add_cached_writes(base, offset, page, &cached_writes));
+            let base = (base.map(PageCopy::into_written))
+                .map(|base| add_cached_writes(base, offset, page, &cached_writes));
             let create_part = |range| PagePart {
                 range,
                 base: base.clone(),

@@ -7,6 +7,7 @@ use shinglefs_client::Client;
 use tokio::runtime::Handle;
 
 use crate::MountOptions;
+use crate::cache::pages::WHOLE_FILE;
 use crate::context::RequestContext;
 use crate::inodes::table::Nodes;
 use crate::kernel::node_calls::NodeCalls;
@@ -45,6 +46,16 @@ impl Services {
     ) -> Self {
         client.set_spill_directory(options.spill_directory.clone());
         let nodes = Arc::new(Nodes::new(client.clone(), kernel.clone(), options));
+        let weak_nodes = Arc::downgrade(&nodes);
+        client.limit_filled_pages(options.filled_page_bytes, move |inode| {
+            let cache = (weak_nodes.upgrade()).and_then(|nodes| nodes.find_cache(inode));
+            Box::pin(async move {
+                if let Some(cache) = cache {
+                    // If pages remain without a base, their merge fails and reports that.
+                    let _ = cache.drop_pages(WHOLE_FILE).await;
+                }
+            })
+        });
         let permissions = Arc::new(PermissionChecker {
             client: client.clone(),
             nodes: nodes.clone(),

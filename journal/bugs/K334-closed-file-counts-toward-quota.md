@@ -32,4 +32,9 @@ The simulator's `quota_of_a_closed_unnamed_file_is_available` and `K334_closed_t
 
 ## Resolution
 
-Before a write is refused, its mount now reports its closes. A refusal also waits 400 ms beside an open file without a name under the same quota, which covers the kernel's late release and another mount's report. A release that takes longer can still be overtaken. Test: the simulator's `write_waits_for_a_close_that_it_has_overtaken`.
+A refusal first waited 400 ms beside an open file without a name, which a slower release could overtake. But the kernel queues the `RELEASE` before `close` returns. So the shards now ask each mount that holds such a file under the quota.
+It passes the request barrier, and then confirms the handle or reports its close. The refusal waits for either, or for the end of that session.
+
+The kernel withholds a release during the handle's readahead, for which the mount waits up to 1 s. A detached mount has no barrier, and still waits 400 ms. A mount without range leases receives the question with its next keep-alive, within 3 s.
+
+Tests: the simulator's `write_waits_for_a_close_that_it_has_overtaken` and `refusal_waits_until_other_mount_has_checked_its_unnamed_file`.

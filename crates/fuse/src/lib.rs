@@ -165,6 +165,7 @@ pub fn mount(
         .get_or_init(|| Arc::new(Services::new(client, kernel.clone(), &options, runtime)));
     let write_back = cache::write_back::write_back_periodically(Arc::downgrade(services));
     services.dispatcher.runtime.spawn(write_back);
+    requests::releases::answer_handle_checks(services);
     let mount = Mount {
         mount_point: absolute_path,
         device,

@@ -218,6 +218,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::start_link_search);
         self.add_route(router, ShardLeader::refresh_usage);
         self.add_route(router, ShardLeader::report_usage);
+        self.add_route(router, ShardLeader::check_orphans);
         self.add_route(router, ShardLeader::list_inode_trees);
         self.add_route(router, ShardLeader::list_trash);
         self.add_route(router, ShardLeader::describe_trash);

@@ -94,6 +94,10 @@ pub enum LeaseMessage {
     FinishReport,
     /// Releases all leases, and lets the leader remove the session from the inode's logged holders.
     Close,
+    /// Answers [`LeaseEvent::CheckHandle`] if the file is still open.
+    ConfirmHandle {
+        id: u64,
+    },
 }
 
 /// From the leader to a session, about one inode.
@@ -113,6 +117,8 @@ pub enum LeaseEvent {
     /// Asks for the leases of a logged holder: the inode's creator, or one of an earlier term. Until the
     /// answer, it counts as holding the whole file.
     Report,
+    /// Asks whether a program has the file open, with or without a lease. If none has, a keep-alive reports that.
+    CheckHandle { id: u64 },
 }
 
 /// The number of events that a session has received from the leader of `term`.

@@ -8,6 +8,7 @@
 mod dispatch;
 mod dropped_writes;
 mod file_state;
+mod handle_checks;
 mod incomplete_files;
 mod leases;
 mod local_versions;
@@ -90,6 +91,7 @@ struct Context {
     stalled_write_count: watch::Sender<usize>,
     is_closed: AtomicBool,
     lease_clock: Arc<Mutex<ChangeClock>>,
+    handle_lister: std::sync::OnceLock<handle_checks::HandleLister>,
 }
 
 impl Context {
@@ -149,6 +151,7 @@ impl WritePipeline {
             stalled_write_count: watch::Sender::new(0),
             is_closed: AtomicBool::new(false),
             lease_clock: Arc::default(),
+            handle_lister: Default::default(),
         };
         let shards = Arc::new(Shards {
             context: Arc::new(context),

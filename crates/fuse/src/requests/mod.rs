@@ -15,6 +15,7 @@ pub(crate) mod open_file;
 pub(crate) mod pending;
 pub(crate) mod permissions;
 pub(crate) mod privileges;
+pub(crate) mod releases;
 pub(crate) mod renames;
 pub(crate) mod replies;
 pub(crate) mod write;

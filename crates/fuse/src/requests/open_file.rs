@@ -33,7 +33,7 @@ pub struct OpenFile {
     pub mode: HandleMode,
     pub append_order: AppendOrder,
     pub unflushed_writes: UnflushedWrites,
-    fills: TaskTracker,
+    pub fills: TaskTracker,
     /// The announced closes, and the release.
     close_count: AtomicU64,
     pub whole_appends: WholeAppends,

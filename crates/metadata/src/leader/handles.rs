@@ -127,6 +127,10 @@ impl HandleTable {
         (self.sessions.get(&session)).is_none_or(|session| session.idle_time > SILENCE_TIMEOUT)
     }
 
+    pub fn has_handle(&self, session: SessionId, inode: InodeId) -> bool {
+        (self.sessions.get(&session)).is_some_and(|session| session.count_references(&inode) > 0)
+    }
+
     pub fn is_deleting(&self, inode: InodeId) -> bool {
         self.chosen_orphans.contains(&inode)
     }

@@ -22,8 +22,6 @@ use crate::state::{Action, Operation, QuotaAction, ShardState};
 /// link search, which reads all entries and can take minutes.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The same for open files without a link. The kernel reports a close only after that call has returned.
-const CLOSE_DELAY: Duration = Duration::from_millis(400);
 /// A mutation holds a slot of its session's window for this long while a shard has no leader.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -31,6 +29,14 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportUsage {
     shard: ShardId,
+}
+
+/// Waits until `shard` knows of each close that has returned, of its files without a link that count toward
+/// `keys`. The kernel reports a close to its mount only afterwards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckOrphans {
+    shard: ShardId,
+    keys: BTreeSet<QuotaKey>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +65,7 @@ pub struct AdoptUnnamedFile {
 }
 
 define_queries! {
+    679: CheckOrphans => (), Node, |request| request.shard;
     668: ReportUsage => ScanReport, Node, |request| request.shard;
     669: AdoptUnnamedFile => (), Node, |request| request.inode.shard();
 }
@@ -105,6 +112,19 @@ impl ShardLeader {
         }))
     }
 
+    pub(crate) async fn check_orphans(self: Arc<Self>, request: CheckOrphans) -> Result<()> {
+        let state = self.group.read(ShardState::clone);
+        let is_counted = |inode: &InodeId| {
+            state.is_charged(*inode)
+                && (state.list_quota_keys(*inode)).any(|key| request.keys.contains(&key))
+        };
+        let orphans = BTreeSet::from_iter(state.orphans().iter().copied().filter(is_counted));
+        if !orphans.is_empty() {
+            self.check_handles(&orphans).await;
+        }
+        Ok(())
+    }
+
     /// Commits the current usage of all shards, and returns the sum of their `started_scan_count`.
     ///
     /// Concurrent callers share a poll. It waits for intents, so the caller must hold none.
@@ -143,7 +163,7 @@ impl ShardLeader {
     /// Polls the shards before a refusal, until neither a link search nor a closed orphan can free a quota that
     /// `may_refuse`. Fails with `QuotaUnconfirmed` if a search outlasts the wait.
     async fn wait_for_releases(&self, may_refuse: impl Fn(&QuotaKey) -> bool) -> Result<()> {
-        let start_time = Instant::now();
+        let (mut start_time, mut are_orphans_checked) = (Instant::now(), false);
         loop {
             let wait_duration = start_time.elapsed();
             self.poll_shards().await?;
@@ -153,9 +173,17 @@ impl ShardLeader {
                 if wait_duration >= RELEASE_TIMEOUT {
                     return Err(Error::QuotaUnconfirmed);
                 }
-            } else if !(is_pending(&releases.closed_keys) && wait_duration < RELEASE_TIMEOUT
-                || is_pending(&releases.orphan_keys) && wait_duration < CLOSE_DELAY)
-            {
+            } else if is_pending(&releases.orphan_keys) && !are_orphans_checked {
+                let keys =
+                    BTreeSet::from_iter(releases.orphan_keys.into_iter().filter(&may_refuse));
+                let calls = self.cluster.get_map().list_shards().map(|shard| {
+                    let keys = keys.clone();
+                    async move { self.call_shard(&CheckOrphans { shard, keys }).await }
+                });
+                try_join_all(calls).await?;
+                (start_time, are_orphans_checked) = (Instant::now(), true);
+                continue;
+            } else if !is_pending(&releases.closed_keys) || wait_duration >= RELEASE_TIMEOUT {
                 return Ok(());
             }
             sleep(EXCHANGE_INTERVAL).await;

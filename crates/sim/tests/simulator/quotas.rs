@@ -1,5 +1,6 @@
 //! Quotas of trees that span shards.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use shinglefs_client::{Access, Client, File, WritePosition};
@@ -460,14 +461,41 @@ fn write_waits_for_a_close_that_it_has_overtaken() {
         file.close().await.unwrap();
         // The kernel sends the release after `close` has returned.
         tokio::spawn(async move {
-            tokio::time::sleep(Duration::from_millis(150)).await;
+            tokio::time::sleep(Duration::from_secs(20)).await;
             drop(file);
         });
+        client.set_handle_lister(|_| Box::pin(async { Vec::new() }));
         assert_eq!(
             write_file(&client, &create_path(inner, "new"), &[1; 1000]).await,
             Ok(())
         );
     });
+}
+
+#[test]
+fn refusal_waits_until_other_mount_has_checked_its_unnamed_file() {
+    for (is_open, expected) in [(true, EXCEEDED), (false, Ok(()))] {
+        let (mut cluster, [outer, middle, inner]) = start_cluster(4);
+        limit_bytes(&mut cluster, outer, 1000);
+        cluster.run_on_client(1, async move |client| {
+            let file = create_file(&client, middle, "").await;
+            file.write(WritePosition::At(0), &[1; 1000]).await.unwrap();
+            file.flush().await.unwrap();
+            let handle = Arc::new(Mutex::new(Some(file)));
+            client.set_handle_lister(move |inodes| {
+                let handle = handle.clone();
+                Box::pin(async move {
+                    tokio::time::sleep(Duration::from_secs(3)).await;
+                    handle.lock().unwrap().take_if(|_| !is_open);
+                    Vec::from_iter(inodes.into_iter().filter(|_| is_open))
+                })
+            });
+        });
+        let actual = cluster.run_on_client(0, async move |client| {
+            write_file(&client, &create_path(inner, "new"), &[1; 1000]).await
+        });
+        assert_eq!(actual, expected, "is_open={is_open}");
+    }
 }
 
 #[test]

@@ -22,6 +22,7 @@ use tokio::time::sleep;
 use super::PageInvalidator;
 use super::table::list_overlaps;
 use crate::write::file_state::FileState;
+use crate::write::handle_checks::take_checks;
 use crate::write::shard_buffer::{ShardBuffer, State};
 use crate::write::{FileBuffer, Shards};
 
@@ -46,7 +47,10 @@ pub(in crate::write) async fn receive_events(
             Some(result) = tasks.join_next() => {
                 assert!(!result.is_err_and(|error| error.is_panic()), "a recall has panicked");
             }
-            Some(delivery) = deliveries.recv() => {
+            Some(mut delivery) = deliveries.recv() => {
+                if let Some(answer) = take_checks(&shards, &mut delivery) {
+                    tasks.spawn(answer);
+                }
                 for (buffer, task) in shards.get_buffer(delivery.shard).apply_delivery(delivery) {
                     tasks.spawn(buffer.run_task(task));
                 }

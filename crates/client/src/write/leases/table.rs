@@ -285,6 +285,7 @@ impl LeaseTable {
                     }
                 }
             }
+            LeaseEvent::CheckHandle { .. } => unreachable!("the receiver of events answers it"),
             LeaseEvent::Report => {
                 for mode in LeaseMode::ALL {
                     self.release_unused(mode, &WHOLE_FILE);

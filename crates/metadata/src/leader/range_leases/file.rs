@@ -144,6 +144,7 @@ impl FileLeases {
             LeaseMessage::Release(mode, range) => self.remove_lease(session, mode, range),
             LeaseMessage::Hold(mode, range) => self.insert_lease(session, mode, range),
             LeaseMessage::FinishReport => _ = self.unreported_holders.remove(&session),
+            LeaseMessage::ConfirmHandle { .. } => unreachable!("the table applies it"),
             LeaseMessage::Close => {
                 // Its removal from the log also ends the records of the mount's expired sessions.
                 self.holders.entry(session).or_default();

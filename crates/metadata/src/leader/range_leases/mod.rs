@@ -32,6 +32,8 @@ use table::{LoggedFiles, RangeLeaseTable};
 /// The closed holders of this period leave the log together.
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The keep-alive that reports a close wakes no check.
+const HANDLE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 impl LoggedFiles for ShardState {
     fn get_size(&self, inode: InodeId) -> u64 {
@@ -62,6 +64,17 @@ struct BarrierGuard<'a> {
 impl Drop for BarrierGuard<'_> {
     fn drop(&mut self) {
         (self.leases).change_table(|table, state| table.remove_barrier(self.inode, self.id, state));
+    }
+}
+
+struct HandleCheck<'a> {
+    leases: &'a RangeLeases,
+    id: u64,
+}
+
+impl Drop for HandleCheck<'_> {
+    fn drop(&mut self) {
+        self.leases.table.lock().end_handle_check(self.id);
     }
 }
 
@@ -206,6 +219,29 @@ impl ShardLeader {
             Box::pin(self.confirm_leadership()).await?;
         }
         result
+    }
+
+    /// Waits until each present handle of `inodes` is confirmed by its session, or has ended.
+    pub(super) async fn check_handles(&self, inodes: &BTreeSet<InodeId>) {
+        let leases = &self.range_leases;
+        let is_listed = |(inode, _): &(InodeId, SessionId)| inodes.contains(inode);
+        let mut handles =
+            BTreeSet::from_iter((self.soft_state.lock().handles.list_handles()).filter(is_listed));
+        let id = leases.change_table(|table, state| {
+            handles.retain(|(_, session)| state.get_mount_id(*session).is_ok());
+            table.begin_handle_check(handles)
+        });
+        let _check = HandleCheck { leases, id };
+        let is_open = |&(inode, session): &(InodeId, SessionId)| {
+            self.soft_state.lock().handles.has_handle(session, inode)
+        };
+        loop {
+            let unconfirmed_handles = leases.table.lock().list_unconfirmed_handles(id);
+            if !unconfirmed_handles.iter().any(is_open) {
+                return;
+            }
+            sleep(HANDLE_POLL_INTERVAL).await;
+        }
     }
 
     /// Commits a change of one inode, after the recall of the leases that conflict with it.

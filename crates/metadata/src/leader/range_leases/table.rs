@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use shinglefs_protocol::range_lease::{
-    EventBatch, EventCursor, LeaseEvent, MAX_BATCH_COUNT, MessageBatch,
+    EventBatch, EventCursor, LeaseEvent, LeaseMessage, MAX_BATCH_COUNT, MessageBatch,
 };
 use shinglefs_protocol::{InodeId, SessionId};
 
@@ -42,6 +42,9 @@ pub struct RangeLeaseTable {
     /// The holders that the log may have to add or remove.
     changed_holders: BTreeSet<(InodeId, SessionId)>,
     last_barrier_id: u64,
+    /// The handles that each check in progress still waits for.
+    handle_checks: BTreeMap<u64, BTreeSet<(InodeId, SessionId)>>,
+    last_check_id: u64,
     wakeups: Wakeups,
 }
 
@@ -103,6 +106,11 @@ impl RangeLeaseTable {
         channel.message_count = channel.message_count.max(end_index);
         let mut inodes = BTreeSet::new();
         for (inode, message) in batch.messages.into_iter().skip(known_count as usize) {
+            if let LeaseMessage::ConfirmHandle { id } = message {
+                let check = self.handle_checks.entry(id);
+                check.and_modify(|handles| _ = handles.remove(&(inode, session)));
+                continue;
+            }
             self.load_file(inode, log).apply_message(session, message);
             inodes.insert(inode);
         }
@@ -132,6 +140,25 @@ impl RangeLeaseTable {
             events: Vec::from_iter(channel.events.iter().take(MAX_BATCH_COUNT).cloned()),
             attributes: Vec::new(),
         }
+    }
+
+    /// Asks live sessions to confirm `handles`. Returns the id of the check.
+    pub fn begin_handle_check(&mut self, handles: BTreeSet<(InodeId, SessionId)>) -> u64 {
+        self.last_check_id += 1;
+        let id = self.last_check_id;
+        for &(inode, session) in &handles {
+            self.queue_events(inode, vec![(session, LeaseEvent::CheckHandle { id })]);
+        }
+        self.handle_checks.insert(id, handles);
+        id
+    }
+
+    pub fn list_unconfirmed_handles(&self, id: u64) -> Vec<(InodeId, SessionId)> {
+        Vec::from_iter(self.handle_checks[&id].iter().copied())
+    }
+
+    pub fn end_handle_check(&mut self, id: u64) {
+        self.handle_checks.remove(&id);
     }
 
     /// Returns the id of the barrier. Until its removal, no conflicting lease is granted.

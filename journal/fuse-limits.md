@@ -16,7 +16,7 @@ Each proof in [bugs/](bugs/) was checked against that rule. The named functions 
 | [K42](bugs/K42-read-after-dropped-writes.md) | Limit | `fuse_getattr` passes no file. The answer is the committed size, and the writer's `write`, `fsync` and `close` fail | It would fail every reader's `fstat`, and the permission check of each new `open` |
 | [K43](bugs/K43-failed-asynchronous-write-truncates.md) | Limit | `fuse_do_truncate` sets `ATTR_SIZE` and `ATTR_FILE`. `ftruncate` adds the times, but `update_mtime` drops them, so both requests are equal | Handles that are known to be direct get `ESTALE`. On the others, it would fail `ftruncate(0)` of a new file that another host has written (K13) |
 | [K51](bugs/K51-permission-checks-use-old-attributes.md) | Limit, and a clean error | `fuse_do_setattr` calls `setattr_prepare` before its request | It is one, and changes nothing |
-| [K63](bugs/K63-locked-read-returns-zeros.md) | Open, for the zeros. The proposal was wrong | The `READ` arrives, and a known reader's `/proc/PID/fd` would reach the file. See below | A detached mount cannot read the kernel's size. So `EIO` would also hit a plain `open` and `read` after a rewrite, as in a container whose host has unmounted |
+| [K63](bugs/K63-locked-read-returns-zeros.md) | Fixed for known readers; a limit for unknown ones on a detached mount | No notification lowers a size, and only a known caller's `/proc/PID/fd` reaches the file | A detached mount cannot read the kernel's size. So `EIO` would also hit a plain `open` and `read` after a rewrite, as in a container whose host has unmounted |
 | K63 | A stall, for the truncations | No byte is wrong | |
 | [K65](bugs/K65-two-mounts-win-one-rename.md) | Limit | `vfs_rename` returns 0 for one inode, after two lookups that equal those of an `open`. A FIFO is opened without a request | `ESTALE` for that lookup would fail the `open` of a moved FIFO |
 | [K73](bugs/K73-false-estale.md) | Limit, and a clean error | `do_open` clears `acc_mode` after a `CREATE`, whose request has at most one supplementary group | It is one, and changes nothing |
@@ -29,10 +29,6 @@ Each proof in [bugs/](bugs/) was checked against that rule. The named functions 
 | [K279](bugs/K279-setxattr-on-removed-directory-is-stale.md) | Fixed for descriptors; refused otherwise | `OPENDIR` takes a handle on the shard | |
 | [K402](bugs/K402-umount-returns-before-commit.md) | Fixed for `umount`; a limit for `umount2` | `fuse_conn_destroy` sends `DESTROY` only for `fuseblk` and virtiofs | No request |
 | K404 | Limit | `fuse_dir_operations` has no `flock` and no `lock`, so `flock` calls `locks_lock_file_wait`. `K404_two_mounts_lock_one_directory.py` shows it | No request. The `OPENDIR` before it is that of every listing |
-
-## What would close the open ones
-
-- **K63.** A detached mount lowers the size by a `statx` of the reader's descriptor in `/proc`. Only unknown readers would remain.
 
 ## Not tried
 

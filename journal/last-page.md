@@ -30,7 +30,7 @@ The second row explains the unknown causes of K331 and K362: the mount could for
 - **The size rises under the inode's lock.** The mount calls `removexattr` on its own file and withholds the reply. A write, truncation or `SEEK_END` holds the lock already.
 - **A fill confirms the size.** If it has data above the last confirmed size, it queries the kernel's size, and raises it before its reply.
 - **A truncation that extends a file** raises the size before its reply, unless a padded page is cached. That page may be dirty, and its write-back is suspended until the reply. The kernel then drops it, and a fill of the new range waits until the lock is free.
-- **If the lock is not free** within 200 ms without a fill or write, or 15 ms for a caller that may hold it, the raise goes on without it. A fill in that range is marked as padding, and is dropped once the lock has been free.
+- **If the lock is not free**, and [the caller may hold it](#the-error-under-load), the raise goes on without it. A fill in that range is marked as padding, and is dropped once the lock has been free.
 - **In padding**, a write-back commits only changed bytes other than zero. A byte that has become zero is ambiguous: it stays as committed, and `msync` fails with `ESTALE`.
 
 That error needs another mount's growth, one of those fallbacks, and a write-back before the page is dropped.
@@ -86,7 +86,7 @@ On Linux 7.3 at load averages of 20 to 80, with a development build:
 
 ## What remains
 
-- A mount that cannot reach its own mount point takes no lock and confirms no size.
+- A mount that reaches neither its mount point nor a descriptor of the file takes no lock and confirms no size.
 - The caller of a `stat` that changes the size of a file without handles truncates the pages whenever it next runs. It would have to stay preempted through an `open`, an extension and a store. Reasoned, not observed.
 
 ## Spill files (K405)
@@ -100,9 +100,27 @@ Bases above 64 MiB and stalled writes went to the host's disk as cleartext. Both
 | Drop the kernel's pages at the memory limit | Each `numpy.memmap` would have a cache of 64 MiB |
 | Read a base from its old extents | The cleaner frees them |
 
-A read still writes that ciphertext. A mount could omit the copies while no other mount has a `Map` lease on the file, if a second holder recalled the first.
+A read still wrote that ciphertext. Now the copies of fills stay in memory, up to 1/32 of the host's, and the file with the most of them loses its pages above that. A base moves to the other pool when its page is written back.
+The cost: the kernel caches that much of files that are open for writing, instead of 4 GiB of each, and the host cannot reclaim the copies.
+
+| Option | Why not |
+|---|---|
+| No copies while the mount is the only holder of `Map` | Loaders on several hosts with the default mode of `numpy.memmap` would still need copies. So would stores after an expired session, which the merge now keeps |
+| Hashes only, and each commit of stores first makes the other holders read their bases | Exact, and free for readers. But a dead reader would delay each `msync` for 30 s. Not built |
 
 ## The error under load
 
-At load averages of 200 to 400, two of the three scenarios that extend a file beside stores each got `ESTALE` from `fsync` once, presumably after one of the timeouts above. No bytes were lost.
-All three now name that violation. A fix must replace those timeouts.
+At load averages of 200 to 400, two of the three scenarios that extend a file beside stores each got `ESTALE` from `fsync` once. Ten busy loops on one core did not reproduce it in one run.
+A paused mount did: its lease keeps a fill of the last page waiting (`K276_extension_beside_slow_fill`, 13 failed calls on 16 files). There were three causes.
+
+| Cause | Fix |
+|---|---|
+| A write had read the old size and waited for that page. After 1 s, a `stat` raised the size without the lock | After another mount's change, a caller that `/proc` shows in `stat` or `read` waits for the lock, as `LOOKUP` and `OPEN` do. Any other waits while the last page has a request. `SETATTR` and `LINK` are known to hold the lock |
+| A truncation counted a recalled page as padded, and so left the size to the kernel, which zeroed the refilled page | A recall or a new fill of that page clears the record |
+| A truncation gave up its raise after 200 ms | It waits until the kernel shows that size |
+
+Two cases remain as limits of FUSE. No bytes are lost in either.
+
+- A `GETATTR` does not show whether its caller holds the inode's lock, as in the permission check of `setxattr`. So an unknown caller cannot wait for the lock without a limit, and a preempted writer sends nothing.
+- A truncation cannot drop a dirty padded page before its reply, because it suspends the write-backs. If another mount's write drops that page between the reply and the kernel's zeroing, the truncation waits for the next fill, and then zeroes it.
+  A failed fill is `SIGBUS`, and a store sends no request.

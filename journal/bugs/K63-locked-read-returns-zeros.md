@@ -28,8 +28,8 @@ The lookup that lowers the size waits for the fill's page. As the first lookup o
 
 ## Why it stays open
 
-On a detached mount, the kernel still ignores the size of that fill if a write or another short fill overlaps it. Up to 3 of 40 reads are wrong, against 26 to 32 before, and all 40 beside a writer.
-No notification lowers a size, and a descriptor of its own root would keep the mount from being unmounted.
+A detached mount opens the reader's `/proc/PID/fd/N` with `O_PATH`, checks its identity, and lowers the size by a forced `statx`. All its other calls on a file take that way too.
+For an unknown reader, the kernel still ignores the size of the short fill if a write or another short fill overlaps it. That is a limit of FUSE: no notification lowers a size, and a descriptor of its own root would keep the mount from being unmounted.
 
 The timeouts remain if the holder of the inode's lock is unknown, or is not the latest truncation. The kernel takes page locks inside that lock, and a fill arrives with its page locked, so no order of the mount's steps avoids the cycle.
 At load averages above 100, a call took over 0.95 s in 3 of 12 runs of the scenario, against 3 of 3 before.
@@ -40,4 +40,4 @@ A few milliseconds for the first cached read after a truncation. Beside a cached
 
 ## Tests
 
-The `K63` scenarios, of which `truncations_stall_mapped_file` and `read_on_detached_mount_returns_zeros` are expected to fail, and `page_cache::cached_read_ends_at_size_of_shortened_file`.
+The `K63` scenarios, of which `truncations_stall_mapped_file` is expected to fail, and `page_cache::cached_read_ends_at_size_of_shortened_file`.

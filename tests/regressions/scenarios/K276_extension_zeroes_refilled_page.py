@@ -1,4 +1,3 @@
-# Possible violation: ^\w+: fsync returned ESTALE$
 """Beside stores to the last page, `fallocate` or `ftruncate` makes its mount commit zeros over
 another mount's bytes. With --control, an fstat returns before the extension.
 """

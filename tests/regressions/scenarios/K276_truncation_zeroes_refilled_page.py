@@ -1,4 +1,3 @@
-# Possible violation: ^\w+: fsync returned ESTALE$
 """Beside an fstat and stores to the last page, a truncation to another mount's size makes its mount
 commit zeros over that mount's bytes. With --control, an fstat returns before the truncation.
 """

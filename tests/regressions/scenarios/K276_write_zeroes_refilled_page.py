@@ -1,4 +1,3 @@
-# Possible violation: ^\w+: fsync returned ESTALE$
 """Beside an fstat and stores to the last page, a write beyond the end makes its mount commit zeros
 over another mount's bytes. With --control, an fstat returns before the write.
 """

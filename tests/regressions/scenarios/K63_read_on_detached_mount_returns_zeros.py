@@ -1,4 +1,3 @@
-# Possible violation: ^\d+ of \d+ reads under a lock were wrong$
 """After a lazy unmount, a locked read of a shortened file ends in zeros."""
 
 from harness.libc import LIBC, MNT_DETACH

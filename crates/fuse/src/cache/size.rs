@@ -47,6 +47,8 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 #[derive(Clone, Copy)]
 pub enum InodeLock {
     NotHeld,
+    /// A `GETATTR` without a handle comes from `stat`, or from a permission check, rarely under that lock.
+    RarelyHeld(Option<Caller>),
     MayBeHeld,
     /// A `GETATTR` with a handle comes from `SEEK_END` or from a read.
     HeldIfSeeking(Caller),
@@ -185,7 +187,7 @@ impl PageCache {
         };
         // After it has extended the size, a caller discards the pages of the new range.
         let (max_size_bytes, reply_timeout) = match growth.inode_lock {
-            InodeLock::NotHeld => (size_bytes, REPLY_TIMEOUT),
+            InodeLock::NotHeld | InodeLock::RarelyHeld(_) => (size_bytes, REPLY_TIMEOUT),
             _ => (size_bytes - 1, PREEMPTION_DELAY),
         };
         let is_conflicting =
@@ -316,17 +318,34 @@ impl PageCache {
         };
         self.drop_truncated_page(size_bytes).await;
         // A dirty page cannot be dropped before the reply. The kernel drops it if that changes its size.
-        if !new_range.is_empty() {
-            let raise = timeout(LOCKED_PAGE_TIMEOUT, self.prepare_extension(size_bytes));
-            if padded_zeroing.is_some() || !matches!(raise.await, Ok(Ok(()))) {
-                self.expect_zeroing_after(new_range, old_version);
-            }
+        if !new_range.is_empty()
+            && (padded_zeroing.is_some() || !self.raise_before_reply(size_bytes).await)
+        {
+            self.expect_zeroing_after(new_range, old_version);
         }
         self.racing_requests.record_reply();
         self.wait_for_unblocked_changes(&self.size_changes.raises)
             .await;
         self.wait_for_unblocked_changes(&self.size_changes.lowerings)
             .await;
+    }
+
+    /// Does what [`Self::prepare_extension`] does, and returns whether the kernel has `size_bytes`. The
+    /// notification sets that size, and may then wait for a page that the truncation in progress blocks.
+    async fn raise_before_reply(self: &Arc<Self>, size_bytes: u64) -> bool {
+        let confirmation = async {
+            sleep(LOCKED_PAGE_TIMEOUT).await;
+            let file = LoopbackFile::find(self).await?;
+            while file.get_size().await.ok()? < size_bytes {
+                sleep(POLL_INTERVAL).await;
+            }
+            Some(())
+        };
+        tokio::select! {
+            biased;
+            result = self.prepare_extension(size_bytes) => result.is_ok(),
+            result = timeout(REPLY_TIMEOUT, confirmation) => result == Ok(Some(())),
+        }
     }
 
     /// Does what [`wait_for_changes`] does, for a truncation or lowering that may block `changes`.

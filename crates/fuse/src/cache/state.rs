@@ -72,6 +72,8 @@ pub struct CacheState {
     pub padding_time: Option<Instant>,
     /// The thread of all such fills since `padding_time` was last cleared, if there is only one.
     padding_thread: Option<Caller>,
+    /// The known thread of the latest such fill.
+    pub latest_padding_reader: Option<Caller>,
     pub stable_size: StableSize,
     /// It rises with each append, once that is buffered.
     pub append_count: u64,
@@ -214,6 +216,13 @@ impl CacheState {
         self.padding_end_offset = self.padding_end_offset.max(range.end);
     }
 
+    /// Records that the kernel has no readable page in `range`, which starts at a page boundary.
+    pub fn record_absent_pages(&mut self, range: &Range<u64>) {
+        if range.start <= self.padding_offset && self.padding_end_offset <= range.end {
+            self.padding_end_offset = 0;
+        }
+    }
+
     /// Returns whether the padding after `end_offset` is beyond the kernel's size.
     pub fn record_short_fill(&mut self, end_offset: u64) -> bool {
         let page_end_offset = end_offset.next_multiple_of(rustix::param::page_size() as u64);
@@ -226,6 +235,7 @@ impl CacheState {
         let is_only_reader = self.padding_time.is_none() || self.padding_thread == thread;
         self.padding_thread = thread.filter(|_| is_only_reader);
         self.padding_time = Some(Instant::now());
+        self.latest_padding_reader = thread.or(self.latest_padding_reader);
     }
 
     /// Returns when a cached read of another thread than `thread` last received padding, if `size_bytes`
@@ -361,10 +371,15 @@ impl CacheState {
             length_bytes,
             fill_count,
         } = invalidation;
-        if length_bytes.is_none() && fill_count == self.fill_count {
-            let page_offset = offset - offset % rustix::param::page_size() as u64;
-            self.cached_end_offset = self.cached_end_offset.min(page_offset);
-            self.limit_padding(page_offset);
+        let end_offset = length_bytes.map_or(u64::MAX, |length_bytes| offset + length_bytes);
+        let pages = round_to_pages(&(offset..end_offset));
+        let Some(pages) = pages.filter(|_| fill_count == self.fill_count) else {
+            return;
+        };
+        self.record_absent_pages(&pages);
+        if length_bytes.is_none() {
+            self.cached_end_offset = self.cached_end_offset.min(pages.start);
+            self.limit_padding(pages.start);
         }
     }
 
@@ -592,6 +607,22 @@ mod tests {
         state.finish_invalidation(overlapped);
         state.finish_invalidation(state.begin_invalidation(range.clone()).unwrap());
         assert!(state.begin_invalidation(range).is_none() && state.has_pages());
+    }
+
+    #[test]
+    fn padded_page_is_forgotten_only_if_no_fill_has_followed_its_recall() {
+        let mut state = create_cached_file();
+        let begin_recall = |state: &CacheState| Invalidation {
+            length_bytes: Some(1),
+            ..state.begin_invalidation(SIZE_BYTES..u64::MAX).unwrap()
+        };
+        let overlapped = begin_recall(&state);
+        state.add_pages(SIZE_BYTES);
+        state.record_short_fill(SIZE_BYTES);
+        state.finish_invalidation(overlapped);
+        assert!(state.has_padded_page());
+        state.finish_invalidation(begin_recall(&state));
+        assert!(!state.has_padded_page());
     }
 
     #[test]

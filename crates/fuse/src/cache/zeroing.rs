@@ -16,17 +16,22 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use shinglefs_protocol::file::Attributes;
+use shinglefs_protocol::range_lease::intersect_ranges;
+use shinglefs_protocol::session::SESSION_TIMEOUT;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::cache::cached_writes::LOCKED_PAGE_TIMEOUT;
-use crate::cache::pages::PageCache;
+use crate::cache::pages::{PageCache, round_to_pages};
 use crate::cache::size::{
     InodeLock, POLL_INTERVAL, PREEMPTION_DELAY, REPLY_TIMEOUT, SIZE_CHANGE_TIMEOUT,
 };
 use crate::context::callers::SLEEP_TIMEOUT;
 use crate::convert::RequestResult;
 use crate::kernel::loopback::{HeldInodeLock, LoopbackFile};
+
+/// Ends an unforeseen cycle of waits. The holder of the inode's lock can wait for a dead mount's lease.
+const MAX_LOCK_WAIT: Duration = SESSION_TIMEOUT.saturating_mul(2);
 
 /// A range that a call in progress may still zero, also in pages that are filled now.
 #[derive(Clone)]
@@ -122,7 +127,15 @@ impl PageCache {
     ) -> Growth {
         let needs_lock = {
             let state = self.state.lock();
-            state.is_mappable() && state.find_growth(attributes, request_time).is_some()
+            // A raise would drop the page that a truncation has yet to zero, and so cause a fill of it.
+            let is_extending = || {
+                matches!(inode_lock, InodeLock::NotHeld | InodeLock::RarelyHeld(_))
+                    && (self.size_changes.zeroings.list_zeroings().iter()).any(|zeroing| {
+                        zeroing.is_awaitable && zeroing.range.start < attributes.size_bytes
+                    })
+            };
+            state.is_mappable()
+                && (state.find_growth(attributes, request_time).is_some() || is_extending())
         };
         let mut lock = None;
         if needs_lock {
@@ -152,8 +165,8 @@ impl PageCache {
         }
     }
 
-    /// Returns the lock if the mount has had to take it, and the new value of `inode_lock`. It gives up
-    /// after a timeout, because the holder may be waiting for the present request.
+    /// Returns the lock if the mount has had to take it, and the new value of `inode_lock`. It gives up if
+    /// the holder may be the caller of the present request, or can zero no bytes of another mount.
     pub async fn lock_inode(
         self: &Arc<Self>, inode_lock: InodeLock,
     ) -> (Option<HeldInodeLock>, InodeLock) {
@@ -167,18 +180,56 @@ impl PageCache {
                 }
             }
             InodeLock::MayBeHeld => PREEMPTION_DELAY,
-            InodeLock::NotHeld => LOCKED_PAGE_TIMEOUT,
+            InodeLock::NotHeld | InodeLock::RarelyHeld(_) => LOCKED_PAGE_TIMEOUT,
+        };
+        let expiry = async {
+            self.wait_until_idle(min_duration).await;
+            let wait = self.wait_beside_other_holder(inode_lock, min_duration);
+            if timeout(MAX_LOCK_WAIT, wait).await.is_err() {
+                tracing::warn!("cannot take the kernel's lock of {}", self.inode);
+            }
         };
         let lock = tokio::select! {
             biased;
             lock = async { LoopbackFile::find(self).await?.lock_inode().await } => lock,
-            () = self.wait_until_idle(min_duration) => None,
+            () = expiry => None,
         };
         if lock.is_none() {
             return (None, inode_lock);
         }
         self.state.lock().unapplied_reply = None;
         (lock, InodeLock::Held)
+    }
+
+    /// Is pending while the inode's lock has a holder that may be about to zero another mount's bytes.
+    async fn wait_beside_other_holder(&self, inode_lock: InodeLock, min_duration: Duration) {
+        let data_version = self.state.lock().get_newest_version();
+        if !(self.client.has_remote_change(self.inode, data_version)).await {
+            return;
+        }
+        let has_other_holder = match inode_lock {
+            InodeLock::NotHeld => true,
+            InodeLock::RarelyHeld(Some(thread)) | InodeLock::HeldIfSeeking(thread) => {
+                (thread.read_system_call(SLEEP_TIMEOUT).await).is_some_and(|call| call.is_query())
+            }
+            _ => false,
+        };
+        if has_other_holder {
+            return std::future::pending().await;
+        }
+        // The only sign of another holder is then a request for the page that it would wait for.
+        let is_last_page_locked = || {
+            let offset = self.state.lock().stable_size.get_admitted_size();
+            let page = round_to_pages(&(offset..offset + 1)).expect("the range has one byte");
+            (self.racing_requests.locked_ranges.list_values().iter())
+                .any(|range| intersect_ranges(range, &page).is_some())
+        };
+        if is_last_page_locked() {
+            while is_last_page_locked() {
+                sleep(POLL_INTERVAL).await;
+            }
+            self.wait_until_idle(min_duration).await;
+        }
     }
 
     /// Waits for `min_duration` without a request for which a holder of the inode's lock may be waiting.

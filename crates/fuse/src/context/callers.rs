@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -69,6 +70,18 @@ impl SystemCall {
             libc::SYS_statx => has_empty_path(2),
             _ => false,
         }
+    }
+
+    /// Whether it only reads attributes or data, and so holds no inode's lock during a `GETATTR`.
+    pub fn is_query(&self) -> bool {
+        use libc::{SYS_fstat, SYS_newfstatat, SYS_statx};
+        use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_read, SYS_readv};
+        #[cfg(target_arch = "x86_64")]
+        if [libc::SYS_stat, libc::SYS_lstat].contains(&self.number) {
+            return true;
+        }
+        [SYS_fstat, SYS_newfstatat, SYS_statx].contains(&self.number)
+            || [SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2].contains(&self.number)
     }
 }
 
@@ -247,10 +260,14 @@ impl Caller {
         (length_bytes == content.len() as isize).then_some(content)
     }
 
+    pub fn get_descriptor_link(self, descriptor: u32) -> PathBuf {
+        format!("/proc/{}/fd/{descriptor}", self.thread_id).into()
+    }
+
     /// Identifies the file of `descriptor` without a request to its filesystem. A descriptor that is not
     /// open gives [`io::ErrorKind::NotFound`].
     pub fn query_file(self, descriptor: u32) -> io::Result<FileIdentity> {
-        let path = format!("/proc/{}/fd/{descriptor}", self.thread_id);
+        let path = self.get_descriptor_link(descriptor);
         let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
         Ok(((status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
     }

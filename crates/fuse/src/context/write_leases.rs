@@ -2,6 +2,8 @@
 //!
 //! Such a lease excludes every other open file description, so any descriptor of the file shows it.
 
+use std::path::PathBuf;
+
 use parking_lot::Mutex;
 use procfs::{FromBufRead, LockKind, LockType, Locks};
 
@@ -9,7 +11,7 @@ use crate::cache::pages::PageCache;
 use crate::context::callers::Caller;
 use crate::context::host::read_lock_table;
 
-/// Bounds the search in one process.
+/// Bounds the search for a lease in one process.
 const MAX_DESCRIPTOR_COUNT: usize = 256;
 
 #[derive(Clone, Copy)]
@@ -59,20 +61,41 @@ impl PageCache {
         })
     }
 
+    /// Searches the latest reader of the last page, and the openers. Blocks the calling thread.
+    pub fn find_descriptor_link(&self) -> Option<PathBuf> {
+        let reader = self.state.lock().latest_padding_reader;
+        let reader = reader.map(|thread| Opener {
+            thread,
+            descriptor: None,
+        });
+        let openers = self.openers.0.lock().clone();
+        reader.into_iter().chain(openers).find_map(|opener| {
+            let descriptor = self.find_descriptor(opener, usize::MAX)?;
+            Some(opener.thread.get_descriptor_link(descriptor))
+        })
+    }
+
     /// Returns `None` unless `opener` has a descriptor of the file.
-    fn read_locks(&self, Opener { thread, descriptor }: Opener) -> Option<String> {
+    fn read_locks(&self, opener: Opener) -> Option<String> {
+        (opener.thread).read_locks(self.find_descriptor(opener, MAX_DESCRIPTOR_COUNT)?)
+    }
+
+    /// Searches the first `max_count` descriptors of `thread`.
+    fn find_descriptor(
+        &self, Opener { thread, descriptor }: Opener, max_count: usize,
+    ) -> Option<u32> {
         let is_match = |descriptor: &u32| self.has_descriptor(thread, *descriptor);
         let descriptor = (descriptor.filter(is_match)).or_else(|| {
             thread
                 .list_descriptors()
                 .ok()?
                 .into_iter()
-                .take(MAX_DESCRIPTOR_COUNT)
+                .take(max_count)
                 .find(is_match)
         })?;
         for opener in (self.openers.0.lock().iter_mut()).filter(|opener| opener.thread == thread) {
             opener.descriptor = Some(descriptor);
         }
-        thread.read_locks(descriptor)
+        Some(descriptor)
     }
 }

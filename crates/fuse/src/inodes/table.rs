@@ -226,14 +226,19 @@ impl Nodes {
     }
 
     /// Replaces [`Self::prepare_report`] for `SETATTR`, `LINK` and `CREATE`, whose replies the kernel
-    /// applies also if they are outdated.
+    /// applies also if they are outdated. The caller of the request holds the lock of `locked_node`.
     pub async fn prepare_unconditional_report(
-        &self, attributes: &mut Attributes, request_time: Instant,
+        &self, attributes: &mut Attributes, request_time: Instant, locked_node: Option<INodeNo>,
     ) -> RequestResult<()> {
+        // An alias has a lock of its own.
+        let inode_lock = match locked_node == Some(INodeNo(attributes.inode.0)) {
+            true => InodeLock::Held,
+            false => InodeLock::MayBeHeld,
+        };
         if let Some(cache) = self.find_cache(attributes.inode) {
             cache.reserve_size(attributes).await?;
         }
-        self.prepare_report(attributes, request_time, InodeLock::MayBeHeld)
+        self.prepare_report(attributes, request_time, inode_lock)
             .await
     }
 

@@ -3,6 +3,8 @@
 //! A file is reached by its inode id, in a directory that only these calls can resolve. So they need
 //! no name of the file, and no lock that the caller of a request may hold. The kernel sends each
 //! request with its thread id in the mount's pid namespace, by which the mount recognizes its own.
+//!
+//! A detached mount has no path. It reaches a file through another process's descriptor in `/proc`.
 
 use std::hash::{BuildHasher, RandomState};
 use std::io;
@@ -18,7 +20,7 @@ use fuser::{
 };
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use tokio::sync::mpsc;
 
 use crate::cache::pages::PageCache;
@@ -81,6 +83,14 @@ impl From<NodeCall> for LoopbackCall {
 
 fn read_cached_size(path: &Path) -> io::Result<u64> {
     Ok(rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?.stx_size)
+}
+
+/// Returns the kernel's size after one request: the `LOOKUP` of a `path` that `has_name`, or else a `GETATTR`.
+fn query_size(path: &Path, has_name: bool) -> io::Result<u64> {
+    if !has_name {
+        rustix::fs::statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE)?;
+    }
+    read_cached_size(path)
 }
 
 pub fn read_cached_link_count(path: &Path) -> io::Result<u32> {
@@ -240,15 +250,41 @@ impl LoopbackCall {
 
 /// A file on which the mount can make system calls.
 #[derive(Clone)]
-pub struct LoopbackFile(Arc<PageCache>);
+pub struct LoopbackFile {
+    cache: Arc<PageCache>,
+    /// The link of a descriptor in `/proc`, if the mount point does not lead to the file.
+    descriptor_link: Option<PathBuf>,
+}
+
+/// Runs `function` on the file of `cache` through `link`, whose descriptor may have been closed or reused.
+fn call_through_link<T>(
+    cache: &PageCache, link: &Path, function: impl FnOnce(&Path) -> io::Result<T>,
+) -> io::Result<T> {
+    let file = rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    let path = PathBuf::from(format!("/proc/thread-self/fd/{}", file.as_raw_fd()));
+    let status = rustix::fs::statx(CWD, &path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+    if !cache.has_identity((status.stx_dev_major, status.stx_dev_minor), status.stx_ino) {
+        return Err(io::ErrorKind::NotFound.into());
+    }
+    function(&path)
+}
 
 impl LoopbackFile {
-    /// Returns `None` if the mount is detached, or its root stays locked.
+    /// Returns `None` if the mount is detached or its root stays locked, and no known thread has a descriptor.
     pub async fn find(cache: &Arc<PageCache>) -> Option<Self> {
         let kernel = cache.kernel.clone();
         let lookup = run_kernel_call(move || kernel.loopback.look_up_directory());
         let result = tokio::time::timeout(DIRECTORY_LOOKUP_TIMEOUT, lookup).await;
-        matches!(result, Ok(Ok(()))).then(|| Self(cache.clone()))
+        let (cache, mut descriptor_link) = (cache.clone(), None);
+        if !matches!(result, Ok(Ok(()))) {
+            let cache = cache.clone();
+            let search = run_kernel_call(move || Ok(cache.find_descriptor_link()));
+            descriptor_link = Some(search.await.ok()??);
+        }
+        Some(Self {
+            cache,
+            descriptor_link,
+        })
     }
 
     /// Makes the kernel forget the name of `cache` in the directory, which would keep a deleted inode alive.
@@ -281,23 +317,27 @@ impl LoopbackFile {
 
     /// Returns the size that the kernel has.
     pub async fn get_size(&self) -> RequestResult<u64> {
-        self.run_call(LoopbackCall::default(), read_cached_size)
-            .await
+        let has_name = self.descriptor_link.is_none();
+        let query = move |path: &Path| query_size(path, has_name);
+        self.run_call(LoopbackCall::default(), query).await
     }
 
     /// Returns the link count that the kernel has.
     pub async fn get_link_count(&self) -> RequestResult<u32> {
-        self.run_call(LoopbackCall::default(), read_cached_link_count)
-            .await
+        let read_count = |path: &Path| {
+            let status = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::NLINK)?;
+            Ok(status.stx_nlink)
+        };
+        self.run_call(LoopbackCall::default(), read_count).await
     }
 
     /// Sends the kernel the target of the lowering in progress, and returns its size after that. If the
     /// kernel accepts the target, it sets its size and then waits for all fills of the file.
     pub async fn lower_size(&self) -> RequestResult<u64> {
-        let cache = self.0.clone();
+        let (cache, has_name) = (self.cache.clone(), self.descriptor_link.is_none());
         let look_up = move |path: &Path| {
             let _thread = cache.size_changes.add_current_thread();
-            read_cached_size(path)
+            query_size(path, has_name)
         };
         let call = LoopbackCall {
             is_lowering: true,
@@ -332,10 +372,18 @@ impl LoopbackFile {
     async fn run_call<T: Send + 'static>(
         &self, call: LoopbackCall, function: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> RequestResult<T> {
-        self.0.state.lock().has_loopback_name = true;
-        let (kernel, cache) = (self.0.kernel.clone(), Some(self.0.clone()));
-        let path = kernel.loopback.get_file_path(INodeNo(self.0.inode.0));
-        let call = Some(LoopbackCall { cache, ..call });
+        let (kernel, cache) = (self.cache.kernel.clone(), self.cache.clone());
+        let call = Some(LoopbackCall {
+            cache: Some(cache.clone()),
+            ..call
+        });
+        if let Some(link) = self.descriptor_link.clone() {
+            let function = move || call_through_link(&cache, &link, function);
+            return run_kernel_call(move || kernel.loopback.run_isolated_call(call, function))
+                .await;
+        }
+        cache.state.lock().has_loopback_name = true;
+        let path = kernel.loopback.get_file_path(INodeNo(cache.inode.0));
         run_kernel_call(move || kernel.loopback.run_call(call, &path, function)).await
     }
 }

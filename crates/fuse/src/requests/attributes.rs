@@ -80,7 +80,7 @@ impl InodeAttributes {
         let request_time = Instant::now();
         let mut attributes = self.fetch_attributes(node).await?;
         self.nodes
-            .prepare_unconditional_report(&mut attributes, request_time)
+            .prepare_unconditional_report(&mut attributes, request_time, Some(node))
             .await?;
         if let Some(latest) =
             (self.nodes).access_permissions(node, |state| state.begin_forced_reply())
@@ -123,7 +123,7 @@ impl InodeAttributes {
         }
         let mut attributes = self.commit_if_permitted(&change, changes).await?;
         self.nodes
-            .prepare_unconditional_report(&mut attributes, request_time)
+            .prepare_unconditional_report(&mut attributes, request_time, Some(change.node))
             .await?;
         Ok(attributes)
     }

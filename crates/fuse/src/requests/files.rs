@@ -222,7 +222,7 @@ impl FileHandles {
             };
             let mut attributes = client.get_attributes(existing.inode).await?;
             self.nodes
-                .prepare_unconditional_report(&mut attributes, request.time)
+                .prepare_unconditional_report(&mut attributes, request.time, None)
                 .await?;
             self.entries.link_counts.raise_low_count(&mut attributes);
             return Ok((file, attributes));

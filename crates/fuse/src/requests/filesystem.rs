@@ -293,7 +293,7 @@ impl Filesystem for FuseFilesystem {
             Some(_) => {
                 Caller::from_request(request).map_or(InodeLock::MayBeHeld, InodeLock::HeldIfSeeking)
             }
-            None => InodeLock::NotHeld,
+            None => InodeLock::RarelyHeld(thread_id.and_then(Caller::from_thread_id)),
         };
         dispatch!(
             (self, request, Repeatable, node, reply),

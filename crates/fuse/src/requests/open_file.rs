@@ -134,6 +134,7 @@ impl OpenFile {
             .add_request(range.clone());
         self.cache.state.lock().may_be_mapped |= self.mode.is_mappable;
         let _fill = self.fills.token();
+        self.cache.state.lock().record_absent_pages(&range);
         // An open that makes the file mappable after this drops the pages.
         self.cache.state.lock().add_pages(range.end);
         let mut lease = None;

@@ -45,7 +45,7 @@ impl Publisher {
             result => result?,
         };
         self.nodes
-            .prepare_unconditional_report(&mut attributes, request_time)
+            .prepare_unconditional_report(&mut attributes, request_time, Some(node))
             .await?;
         // A removal of the source's name may be waiting for the inode's lock.
         if let Some(source) = self.nodes.access_node(inode, |node| node.location) {

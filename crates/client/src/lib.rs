@@ -37,6 +37,7 @@ pub use write::{
 };
 
 use mmap::PageStore;
+use namespace::acls::AclCache;
 use namespace::directory_scans::DirectoryScans;
 use open_inodes::OpenInodeTable;
 use read::PrefetchCache;
@@ -98,6 +99,7 @@ struct ClientState {
     /// a length, so no entry is ever stale.
     small_read_cache: Mutex<ByteCache<(StripeAddress, u32, u32)>>,
     page_store: Arc<PageStore>,
+    acl_cache: AclCache,
     open_inodes: Mutex<OpenInodeTable>,
     directory_scans: Mutex<DirectoryScans>,
 }
@@ -121,6 +123,7 @@ impl Client {
                 config.read_buffer_bytes / SMALL_READ_CACHE_DIVISOR,
             )),
             page_store: Arc::default(),
+            acl_cache: AclCache::default(),
             open_inodes: Mutex::default(),
             directory_scans: Mutex::new(DirectoryScans::new()),
             sessions,

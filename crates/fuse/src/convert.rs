@@ -94,11 +94,14 @@ pub fn to_bytes(name: &OsStr) -> Bytes {
     Bytes::copy_from_slice(name.as_bytes())
 }
 
-pub fn to_new_inode(parent: InodeId, name: &OsStr, mode: Mode, owner: Owner) -> NewInode {
+pub fn to_new_inode(
+    parent: InodeId, name: &OsStr, (mode, umask): (Mode, Mode), owner: Owner,
+) -> NewInode {
     NewInode {
         parent,
         name: to_bytes(name),
         mode: mode.bits(),
+        umask: Some(umask.bits()),
         uid: owner.uid,
         gid: owner.gid,
     }

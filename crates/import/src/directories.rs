@@ -15,6 +15,7 @@ use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use crate::entry::EntryAttributes;
 use crate::names::{describe_inode, describe_temporary, remove_temporary, rename_temporary};
 use crate::path_order::PathOrder;
+use crate::removals::{KeptNames, remove_other_entries};
 use crate::writer::set_attributes;
 
 /// The mode of a directory that the source has not described yet. The sticky bit has no effect on
@@ -169,6 +170,7 @@ impl Directories {
         &mut self,
         path: &Path,
         attributes: EntryAttributes,
+        kept_names: Option<KeptNames>,
         order: &PathOrder,
     ) -> PendingDirectory {
         let (parent, predecessor) = (self.request_parent(path, order), order.get_completion(path));
@@ -176,7 +178,7 @@ impl Directories {
         // A refused extended attribute must not fail the entries below the directory.
         let initial_attributes = EntryAttributes {
             xattrs: Vec::new(),
-            ..attributes
+            ..attributes.clone()
         };
         let (client, owned_path) = (self.client.clone(), path.to_owned());
         let inode = spawn_request(async move {
@@ -193,6 +195,9 @@ impl Directories {
                 result => result?,
             };
             remove_temporary(&client, &entry).await?;
+            if let Some(kept_names) = kept_names {
+                remove_other_entries(client.clone(), inode, kept_names).await?;
+            }
             update_directory(&client, inode, Some(&initial_attributes)).await?;
             Ok(inode)
         });

@@ -69,7 +69,7 @@ fn describe_entry(root: &Path, path: &Path) -> Result<(SourceEntry, Metadata)> {
         device_number: metadata.rdev() as u32,
     };
     let content = match FileType::from_raw_mode(metadata.mode()) {
-        FileType::Directory => Content::Directory,
+        FileType::Directory => Content::Directory { kept_names: None },
         FileType::Symlink => Content::Symlink {
             target: path.read_link()?.into_os_string().into_vec().into(),
         },
@@ -86,8 +86,9 @@ fn describe_entry(root: &Path, path: &Path) -> Result<(SourceEntry, Metadata)> {
         access_time: Some(metadata.accessed()?.into()),
         modification_time: metadata.modified()?.into(),
         xattrs: read_xattrs(path)?,
+        ..EntryAttributes::default()
     }
-    .apply_acl(b"");
+    .extract_acls(|_| None)?;
     let path = path.strip_prefix(root)?.to_owned();
     Ok((
         SourceEntry {

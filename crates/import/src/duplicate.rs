@@ -1,5 +1,7 @@
 //! Copies a file inside the filesystem.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use shinglefs_client::{Access, Client, File, NewInode, SeekTarget, WritePosition};
 use shinglefs_protocol::file::SetAttributes;
@@ -13,24 +15,37 @@ use crate::writer::set_attributes;
 /// A copy leaves this fraction of the capacity available.
 const RESERVE_DIVISOR: u64 = 20;
 
-async fn copy_data(source: &File, destination: &File) -> Result<()> {
-    let mut offset = 0;
+pub(crate) async fn list_data_ranges(file: &File) -> Result<Vec<Range<u64>>> {
+    let mut ranges = Vec::<Range<u64>>::new();
     loop {
-        offset = match source.seek(offset, SeekTarget::Data).await {
-            Err(Error::File(FileError::OffsetBeyondEnd)) => return destination.flush().await,
-            result => result?,
+        let find_range = async {
+            let offset = ranges.last().map_or(0, |range| range.end);
+            let start = file.seek(offset, SeekTarget::Data).await?;
+            Ok(start..file.seek(start, SeekTarget::Hole).await?)
         };
-        let end = source.seek(offset, SeekTarget::Hole).await?;
-        for start in (offset..end).step_by(CHUNK_BYTES as usize) {
-            let data = source
-                .read(start, CHUNK_BYTES.min(end - start) as usize)
-                .await?;
-            destination
-                .write(WritePosition::At(start), &data.concat())
-                .await?;
+        match find_range.await {
+            Err(Error::File(FileError::OffsetBeyondEnd)) => return Ok(ranges),
+            result => ranges.push(result?),
         }
-        offset = end;
     }
+}
+
+/// Returns the offset and the length of each chunk.
+pub(crate) fn split_chunks(ranges: &[Range<u64>]) -> impl Iterator<Item = (u64, usize)> + Send {
+    ranges.iter().flat_map(|range| {
+        let offsets = range.clone().step_by(CHUNK_BYTES as usize);
+        offsets.map(|offset| (offset, CHUNK_BYTES.min(range.end - offset) as usize))
+    })
+}
+
+async fn copy_data(source: &File, destination: &File) -> Result<()> {
+    for (offset, length_bytes) in split_chunks(&list_data_ranges(source).await?) {
+        let data = source.read(offset, length_bytes).await?;
+        destination
+            .write(WritePosition::At(offset), &data.concat())
+            .await?;
+    }
+    destination.flush().await
 }
 
 /// Copies the regular file `name` to a temporary name in `parent`, also above a quota.
@@ -41,13 +56,13 @@ pub async fn duplicate_file(
     name: Bytes,
 ) -> Result<(Bytes, InodeId)> {
     let source = client.look_up(parent, name.clone()).await?;
-    let (mode, uid, gid) = (source.mode, source.uid, source.gid);
     let entry = NewInode {
         parent,
         name,
         mode: 0o600,
+        umask: None,
         uid: QUOTA_EXEMPT_UID,
-        gid,
+        gid: source.gid,
     };
     remove_temporary(client, &entry).await?;
     let usage = client.cluster().get_usage();
@@ -56,14 +71,7 @@ pub async fn duplicate_file(
     {
         return Err(FileError::NoSpace.into());
     }
-    let attributes = EntryAttributes {
-        mode,
-        uid,
-        gid,
-        access_time: Some(source.access_time),
-        modification_time: source.modification_time,
-        xattrs: client.get_xattrs(source.inode).await?,
-    };
+    let attributes = EntryAttributes::read_inode(client, source).await?;
     let temporary = describe_temporary(&entry);
     let input = client.open_file(source.inode, Access::ReadOnly).await?;
     let output = client

@@ -5,7 +5,11 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use shinglefs_protocol::file::{FileKind, Timestamp};
+use shinglefs_client::Client;
+use shinglefs_protocol::acl::{Acl, AclKind};
+use shinglefs_protocol::file::{Attributes, FileKind, Timestamp, is_xattr_supported};
+
+use crate::removals::KeptNames;
 
 /// Sources deliver the content of a file in chunks of at most this size.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
@@ -20,7 +24,10 @@ pub struct SourceEntry {
 }
 
 pub(crate) enum Content {
-    Directory,
+    Directory {
+        /// If set, the existing entries with other names are removed.
+        kept_names: Option<KeptNames>,
+    },
     File(FileContent),
     Symlink {
         target: Bytes,
@@ -45,7 +52,7 @@ pub(crate) struct FileContent {
     pub chunks: BoxStream<'static, io::Result<Bytes>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct EntryAttributes {
     pub mode: u16,
     pub uid: u32,
@@ -53,9 +60,30 @@ pub(crate) struct EntryAttributes {
     pub access_time: Option<Timestamp>,
     pub modification_time: Timestamp,
     pub xattrs: Vec<(Bytes, Bytes)>,
+    /// `None` if `mode` expresses it.
+    pub access_acl: Option<Acl>,
+    pub default_acl: Option<Acl>,
 }
 
 impl EntryAttributes {
+    pub async fn read_inode(
+        client: &Client,
+        mut inode: Attributes,
+    ) -> shinglefs_protocol::Result<Self> {
+        let mut xattrs = client.get_xattrs(inode.inode).await?;
+        xattrs.retain(|(name, _)| is_xattr_supported(name));
+        Ok(Self {
+            default_acl: client.get_acl(&mut inode, AclKind::Default).await?,
+            access_acl: client.get_acl(&mut inode, AclKind::Access).await?,
+            mode: inode.mode,
+            uid: inode.uid,
+            gid: inode.gid,
+            access_time: Some(inode.access_time),
+            modification_time: inode.modification_time,
+            xattrs,
+        })
+    }
+
     /// Whether the filesystem stores another value for one of the times.
     pub fn has_clamped_time(&self) -> bool {
         let mut times = self.access_time.into_iter().chain([self.modification_time]);

@@ -11,8 +11,10 @@ mod directories;
 mod directory_source;
 mod duplicate;
 mod entry;
+mod export;
 mod names;
 mod path_order;
+mod removals;
 mod tar_header;
 mod tar_members;
 mod tar_source;
@@ -34,6 +36,7 @@ pub use directory_source::{read_directory, sum_file_sizes};
 pub use duplicate::duplicate_file;
 pub use entry::SourceEntry;
 use entry::{BUFFERED_CHUNK_COUNT, CHUNK_BYTES, Content};
+pub use export::{ExportSummary, Manifests, export_tree};
 use path_order::PathOrder;
 pub use tar_source::read_archive;
 use writer::EntryWriter;
@@ -74,6 +77,11 @@ pub async fn open_destination(client: &Client, path: &Path) -> Result<InodeId> {
     let path = tar_source::normalize_path(path)?;
     let parent = find_directory(client, InodeId::ROOT, path.parent().unwrap_or(&path)).await?;
     Ok(create_or_find_directory(client, parent, &path).await?)
+}
+
+/// Finds the directory `path`, which starts at the filesystem's root.
+pub async fn open_source(client: &Client, path: &Path) -> Result<InodeId> {
+    Ok(find_directory(client, InodeId::ROOT, &tar_source::normalize_path(path)?).await?)
 }
 
 struct Importer<F> {
@@ -122,7 +130,7 @@ pub async fn import_entries(
             clamped_count += 1;
         }
         match entry {
-            Some(Ok(entry)) if matches!(entry.content, Content::Directory) => {
+            Some(Ok(entry)) if matches!(entry.content, Content::Directory { .. }) => {
                 importer.start_directory(entry)
             }
             Some(Ok(entry)) => importer.start_entry(entry),
@@ -200,9 +208,15 @@ impl<F: FnMut(Outcome) -> Result<()>> Importer<F> {
     }
 
     fn start_directory(&mut self, entry: SourceEntry) {
-        let request =
-            self.directories
-                .request_directory(&entry.path, entry.attributes, &self.order);
+        let Content::Directory { kept_names } = entry.content else {
+            unreachable!("the caller has checked it");
+        };
+        let request = (self.directories).request_directory(
+            &entry.path,
+            entry.attributes,
+            kept_names,
+            &self.order,
+        );
         self.start_task(vec![entry.path], 0, async move {
             request.await?;
             Ok(Outcome::Directory)

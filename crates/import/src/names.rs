@@ -15,6 +15,7 @@ pub(crate) fn describe_inode(parent: InodeId, path: &Path, mode: u16) -> NewInod
         parent,
         name: Bytes::copy_from_slice(path.file_name().unwrap_or_default().as_bytes()),
         mode,
+        umask: None,
         uid: rustix::process::geteuid().as_raw(),
         gid: rustix::process::getegid().as_raw(),
     }

@@ -17,9 +17,11 @@ use shinglefs_protocol::file::{FileKind, Timestamp};
 use tokio::sync::mpsc::Sender;
 use tokio::task::spawn_blocking;
 
+use crate::acl::get_pax_keyword;
 use crate::entry::{
     BUFFERED_CHUNK_COUNT, CHUNK_BYTES, Content, EntryAttributes, FileContent, SourceEntry,
 };
+use crate::removals::parse_dumpdir;
 use crate::tar_header::{GID, MODE, MODIFICATION_TIME, MemberType, UID};
 use crate::tar_members::{Member, MemberReader};
 use crate::{create_channel, read_next_chunk};
@@ -28,10 +30,14 @@ use crate::{create_channel, read_next_chunk};
 const SYMLINK_MODE: u16 = 0o777;
 
 /// An invalid entry yields an error and is skipped. An invalid archive also ends the stream.
-pub fn read_archive(reader: impl Read + Send + 'static) -> impl Stream<Item = Result<SourceEntry>> {
+/// If `is_incremental`, a directory with a list of its names loses all others.
+pub fn read_archive(
+    reader: impl Read + Send + 'static,
+    is_incremental: bool,
+) -> impl Stream<Item = Result<SourceEntry>> {
     let (sender, entries) = create_channel(BUFFERED_CHUNK_COUNT);
     spawn_blocking(move || {
-        if let Err(error) = send_entries(reader, &sender) {
+        if let Err(error) = send_entries(reader, is_incremental, &sender) {
             // The message may quote bytes of the archive.
             let reason = format!("{error:#}").escape_debug().to_string();
             let _ = sender.blocking_send(Err(anyhow::anyhow!(
@@ -42,7 +48,11 @@ pub fn read_archive(reader: impl Read + Send + 'static) -> impl Stream<Item = Re
     entries
 }
 
-fn send_entries(reader: impl Read, sender: &Sender<Result<SourceEntry>>) -> Result<()> {
+fn send_entries(
+    reader: impl Read,
+    is_incremental: bool,
+    sender: &Sender<Result<SourceEntry>>,
+) -> Result<()> {
     let mut reader = MemberReader::new(BufReader::with_capacity(CHUNK_BYTES as usize / 8, reader));
     while let Some(member) = reader.read_member()? {
         let ((chunk_sender, chunks), size_bytes) =
@@ -53,7 +63,7 @@ fn send_entries(reader: impl Read, sender: &Sender<Result<SourceEntry>>) -> Resu
             chunks: chunks.boxed(),
         };
         if sender
-            .blocking_send(describe_entry(&member, content))
+            .blocking_send(describe_entry(&member, content, is_incremental))
             .is_err()
         {
             return Ok(());
@@ -69,7 +79,11 @@ fn send_entries(reader: impl Read, sender: &Sender<Result<SourceEntry>>) -> Resu
     Ok(())
 }
 
-fn describe_entry(member: &Member, file_content: FileContent) -> Result<SourceEntry> {
+fn describe_entry(
+    member: &Member,
+    file_content: FileContent,
+    is_incremental: bool,
+) -> Result<SourceEntry> {
     let name = match member
         .get_record("GNU.sparse.name")
         .or(member.get_record("path"))
@@ -79,7 +93,7 @@ fn describe_entry(member: &Member, file_content: FileContent) -> Result<SourceEn
     };
     let path =
         normalize_path(OsStr::from_bytes(&name).as_ref()).context("cannot import a member")?;
-    let (content, attributes) = describe_content(member, &name, file_content)
+    let (content, attributes) = describe_content(member, &name, file_content, is_incremental)
         .and_then(|content| Ok((content, describe_attributes(member)?)))
         .unwrap_or_else(|error| (Content::Invalid(error), EntryAttributes::default()));
     Ok(SourceEntry {
@@ -89,7 +103,12 @@ fn describe_entry(member: &Member, file_content: FileContent) -> Result<SourceEn
     })
 }
 
-fn describe_content(member: &Member, name: &[u8], file_content: FileContent) -> Result<Content> {
+fn describe_content(
+    member: &Member,
+    name: &[u8],
+    file_content: FileContent,
+    is_incremental: bool,
+) -> Result<Content> {
     let header = &member.header;
     let create_device = |kind| -> Result<_> {
         let (major, minor) = header.get_device_numbers()?;
@@ -105,9 +124,17 @@ fn describe_content(member: &Member, name: &[u8], file_content: FileContent) -> 
             .context("the link has no target")
     };
     Ok(match header.get_type() {
-        MemberType::Directory | MemberType::DumpDirectory => Content::Directory,
+        MemberType::DumpDirectory if is_incremental => {
+            bail!("an incremental archive must have the pax format")
+        }
+        MemberType::Directory | MemberType::DumpDirectory => {
+            let dumpdir = member.get_record("GNU.dumpdir").filter(|_| is_incremental);
+            Content::Directory {
+                kept_names: dumpdir.map(parse_dumpdir).transpose()?,
+            }
+        }
         // The v7 format has no type for a directory.
-        MemberType::Regular if name.ends_with(b"/") => Content::Directory,
+        MemberType::Regular if name.ends_with(b"/") => Content::Directory { kept_names: None },
         MemberType::Regular | MemberType::Sparse => Content::File(file_content),
         MemberType::Symlink => Content::Symlink {
             target: get_target()?,
@@ -181,14 +208,17 @@ fn describe_attributes(member: &Member) -> Result<EntryAttributes> {
             },
         },
         xattrs: xattrs.into_iter().collect(),
+        ..EntryAttributes::default()
     }
-    .apply_acl(
-        member
-            .get_record("SCHILY.acl.access")
-            .map_or(&[], |text| &text[..]),
-    );
+    .extract_acls(|kind| member.get_record(get_pax_keyword(kind)))?;
+    if !matches!(
+        header.get_type(),
+        MemberType::Directory | MemberType::DumpDirectory
+    ) {
+        attributes.default_acl = None;
+    }
     if header.get_type() == MemberType::Symlink {
-        attributes.mode = SYMLINK_MODE;
+        (attributes.mode, attributes.access_acl) = (SYMLINK_MODE, None);
     }
     Ok(attributes)
 }

@@ -122,7 +122,7 @@ impl EntryWriter {
                 kind,
                 device_number,
             } => (existing.kind, existing.device_number) == (*kind, *device_number),
-            Content::Directory | Content::Invalid(_) => false,
+            Content::Directory { .. } | Content::Invalid(_) => false,
         };
         if !(has_content
             && self.has_attributes(existing, &entry.attributes).await?
@@ -149,9 +149,11 @@ impl EntryWriter {
         {
             return Ok(false);
         }
-        let xattrs = self.client.get_xattrs(existing.inode).await?;
+        let actual = EntryAttributes::read_inode(&self.client, *existing).await?;
         let expected_xattrs = (expected.xattrs.iter()).filter(|(name, _)| is_xattr_supported(name));
-        Ok(std::collections::BTreeMap::from_iter(xattrs) == expected_xattrs.cloned().collect())
+        Ok(actual.create_acl_change() == expected.create_acl_change()
+            && std::collections::BTreeMap::from_iter(actual.xattrs)
+                == expected_xattrs.cloned().collect())
     }
 
     /// Returns whether `inode` is readable and has the bytes of `content`. If not, the equal chunks
@@ -213,7 +215,7 @@ impl EntryWriter {
                 kind,
                 device_number,
             } => client.create_node(new_inode, kind, device_number).await?,
-            Content::Directory => client.create_directory(new_inode).await?,
+            Content::Directory { .. } => client.create_directory(new_inode).await?,
             Content::Invalid(error) => return Err(error),
         };
         self.assign_inode(created.inode);
@@ -299,6 +301,7 @@ pub(crate) async fn set_attributes(
         gid: Some(attributes.gid),
         access_time: attributes.access_time,
         modification_time: Some(attributes.modification_time),
+        acls: Some(attributes.create_acl_change()),
         ..SetAttributes::default()
     };
     client.set_attributes(changes).await?;

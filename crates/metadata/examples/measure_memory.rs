@@ -94,6 +94,7 @@ impl Loader {
             symlink_target: Default::default(),
             handle_sequence: None,
             inode_shard: None,
+            umask: None,
         }));
         entry.attributes.inode
     }

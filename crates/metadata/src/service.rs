@@ -151,6 +151,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::find_changed_ranges);
         self.add_route(router, ShardLeader::list_newer_ranges);
         self.add_route(router, ShardLeader::get_xattrs);
+        self.add_route(router, ShardLeader::get_batch_attributes);
         self.add_route(router, ShardLeader::find_lock_conflict);
         self.add_route(router, ShardLeader::announce_close);
         self.add_operation::<CreateInode>(router, Operation::Create);

@@ -31,6 +31,9 @@ pub struct NewInode {
     /// See `NamespaceChange::writer`.
     #[serde(default)]
     pub writer: Option<SessionId>,
+    /// The default ACL of `parent`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inherited_acl: Option<Bytes>,
 }
 
 /// A change to one shard, with its precondition.

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::acl::{AclChange, AclDigest};
 use crate::credit::{Account, Balance, Credit};
 use crate::lease::{CacheKey, LeaseHolder, Leased};
 use crate::quota::QUOTA_EXEMPT_UID;
@@ -97,6 +98,9 @@ pub struct Attributes {
     pub change_time: Timestamp,
     /// Increases by one with each committed update, truncation or hole. Relocation keeps it.
     pub data_version: u64,
+    /// `None` if the inode has no ACL.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acl_digest: Option<AclDigest>,
 }
 
 impl Attributes {
@@ -153,6 +157,13 @@ pub struct LookUpResponse {
 pub struct GetAttributes {
     pub holder: LeaseHolder,
     pub inode: InodeId,
+}
+
+/// Returns the attributes of each of `inodes`, or `None` for a deleted one. It takes no lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetBatchAttributes {
+    pub shard: ShardId,
+    pub inodes: Vec<InodeId>,
 }
 
 /// Returns the first page of [`ReadDirectory`], which is leased if it is also the last.
@@ -236,6 +247,9 @@ pub struct CreateInode {
     /// The shard of the inode. If a request has none, the leader chooses. In a log entry, `None` is
     /// the parent's shard.
     pub inode_shard: Option<ShardId>,
+    /// If set, the inode inherits the default ACL of `parent`, or else its mode loses these bits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub umask: Option<u16>,
 }
 
 /// The inode that a new entry names.
@@ -345,6 +359,9 @@ pub struct SetAttributes {
     /// Whether `modification_time` is the time of the call, as with `UTIME_NOW`.
     #[serde(default)]
     pub is_time_current: bool,
+    /// Applied after `mode`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acls: Option<AclChange>,
 }
 
 /// Returns `mode` without the bits that a write or a change of owner clears.
@@ -484,7 +501,8 @@ pub enum XattrPrecondition {
     Present,
 }
 
-/// ACLs and security labels are not stored, so the kernel's queries for them need no RPC.
+/// Whether [`SetXattr`] accepts `name`. ACLs change through [`SetAttributes`]. Security labels are not
+/// stored, so the kernel's queries for them need no RPC.
 pub fn is_xattr_supported(name: &[u8]) -> bool {
     name.starts_with(b"user.") || name.starts_with(b"trusted.")
 }
@@ -580,6 +598,7 @@ define_queries! {
     416: GetXattrs => Vec<(Bytes, Bytes)>, Client, |request| request.inode.shard(), IS_POINT_READ;
     417: FindLockConflict => Option<FileLock>, Client, |request| request.inode.shard();
     427: AnnounceClose => (), Client, |request| request.inode.shard();
+    450: GetBatchAttributes => Vec<Option<Attributes>>, Client, |request| request.shard;
     418: ListDirectory => Leased<DirectoryPage>, Client, |request| request.directory.shard();
 }
 

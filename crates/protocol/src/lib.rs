@@ -2,7 +2,9 @@
 //!
 //! This crate does no I/O. `docs/format.md` has the rules that keep stored records readable.
 
+pub mod acl;
 pub mod activity;
+pub mod batch;
 pub mod cluster;
 pub mod cluster_update;
 pub mod codec;

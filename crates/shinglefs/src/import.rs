@@ -26,6 +26,9 @@ pub struct ImportArguments {
     /// Do not read each file back and compare it with the source
     #[arg(long = "no-verify")]
     is_verification_skipped: bool,
+    /// Also apply the removals of an archive from `export --since`
+    #[arg(long = "incremental")]
+    is_incremental: bool,
     /// A directory, an uncompressed tar file, or - for a tar stream on standard input
     source: PathBuf,
     /// A directory, as a path from the root of the filesystem; its parent must exist
@@ -46,8 +49,12 @@ async fn import_source(config: &MountConfig, arguments: ImportArguments) -> Resu
     let template = "{wide_bar} {msg} entries, {decimal_bytes}, {decimal_bytes_per_sec}, {elapsed}";
     let bar = ProgressBar::no_length().with_style(ProgressStyle::with_template(template)?);
     let entries = if source.as_os_str() == "-" {
-        read_archive(std::io::stdin()).boxed()
+        read_archive(std::io::stdin(), arguments.is_incremental).boxed()
     } else if source.is_dir() {
+        ensure!(
+            !arguments.is_incremental,
+            "--incremental needs an archive, but {source:?} is a directory"
+        );
         let (bar, root) = (bar.clone(), source.clone());
         if !bar.is_hidden() {
             std::thread::spawn(move || bar.set_length(shinglefs_import::sum_file_sizes(&root)));
@@ -57,7 +64,7 @@ async fn import_source(config: &MountConfig, arguments: ImportArguments) -> Resu
         let file =
             std::fs::File::open(source).with_context(|| format!("cannot open {source:?}"))?;
         bar.set_length(file.metadata()?.len());
-        read_archive(file).boxed()
+        read_archive(file, arguments.is_incremental).boxed()
     };
     let client = connect_client(config, arguments.timeout).await?;
     let inode = open_destination(&client, destination).await.with_context(|| {

@@ -5,6 +5,7 @@ mod bench;
 mod config;
 mod create;
 mod credential_updates;
+mod export;
 mod format;
 mod import;
 mod init;
@@ -18,6 +19,7 @@ mod node;
 mod operations;
 mod process;
 mod status;
+mod tree;
 mod unmount_helper;
 
 use anyhow::Result;
@@ -65,6 +67,11 @@ enum Command {
     Mount(mount::MountArguments),
     /// Copy a directory tree or a tar stream into the filesystem, in parallel
     Import(import::ImportArguments),
+    /// Write a directory tree, or its changes, as a tar stream to standard output
+    Export(export::ExportArguments),
+    /// Remove, copy or measure a directory tree in a mount, in parallel
+    #[command(subcommand)]
+    Tree(tree::TreeCommand),
     /// Show health, capacity and repair progress
     Status(status::StatusArguments),
     /// Show what occupies the zones, by stream and segment state
@@ -141,6 +148,8 @@ fn run_command(command: Command) -> Result<()> {
         Command::Create(arguments) => run_async(create::run_create(arguments)),
         Command::Mount(arguments) => mount::run_mount(arguments),
         Command::Import(arguments) => import::run_import(arguments),
+        Command::Export(arguments) => export::run_export(arguments),
+        Command::Tree(command) => run_async(tree::run_tree(command)),
         Command::Status(arguments) => run_async(status::run_status(arguments)),
         Command::Space(arguments) => run_async(space::run_space(arguments)),
         Command::WaitHealthy(arguments) => run_async(topology::run_wait_healthy(arguments)),

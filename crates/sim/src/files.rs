@@ -36,6 +36,7 @@ pub fn describe_inode((parent, name): &Path) -> NewInode {
         parent: *parent,
         name: name.clone(),
         mode: 0o700,
+        umask: None,
         uid: 0,
         gid: 0,
     }

@@ -7,12 +7,12 @@ import traceback
 from harness.calls import get_outcome
 
 
-def start_as_user(uid, function):
+def start_as_user(uid, function, groups=()):
     """Fork a process that runs `function` with user and group `uid`, and return its pid."""
     pid = os.fork()
     if pid == 0:
         try:
-            os.setgroups([])
+            os.setgroups(groups)
             os.setgid(uid)
             os.setuid(uid)
             function()

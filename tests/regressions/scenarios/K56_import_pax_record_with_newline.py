@@ -58,8 +58,9 @@ def check_pax_records(cluster):
     ):
         violations.append(f"{missing_count} of {FILE_COUNT} files are missing")
     actual = os.stat(f"{destination}/private")
-    expected_mode = 0o750 if IS_CONTROL else 0o700  # The ACL grants the group nothing.
-    if (actual.st_mode & 0o777, actual.st_uid) != (expected_mode, OWNER_ID):
+    if not IS_CONTROL and os.getxattr(f"{destination}/private", "system.posix_acl_access") != acl:
+        violations.append("the directory has another ACL than its source")
+    if (actual.st_mode & 0o777, actual.st_uid) != (0o750, OWNER_ID):
         result = run_command(
             "cat", f"{destination}/private/secret", user=2000, group=2000, extra_groups=[]
         )

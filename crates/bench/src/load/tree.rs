@@ -50,6 +50,7 @@ pub fn create_new_inode(parent: InodeId, name: String, uid: u32) -> NewInode {
         parent,
         name: name.into(),
         mode: 0o666,
+        umask: None,
         uid,
         gid: 0,
     }
@@ -136,6 +137,7 @@ pub async fn create_directories(client: &Client, name: String, count: u32) -> Re
             symlink_target: Bytes::new(),
             handle_sequence: None,
             inode_shard: Some(ShardId((index % shard_count) as u16)),
+            umask: None,
         };
         match sessions.mutate(request).await {
             Err(Error::File(FileError::AlreadyExists)) => {

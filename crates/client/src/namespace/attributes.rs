@@ -6,10 +6,13 @@
 //! - Every reply about an open file passes through its extent cache, so a read never uses extents
 //!   that are older than a size that the application has seen.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
+use futures::future::try_join_all;
 use shinglefs_protocol::file::{
-    Attributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes, SetXattr,
-    clear_privilege_bits, compute_change_time, is_modified_later,
+    Attributes, GetBatchAttributes, GetXattrs, MAX_FILE_SIZE_BYTES, MAX_XATTR_BYTES, SetAttributes,
+    SetXattr, clear_privilege_bits, compute_change_time, is_modified_later,
 };
 use shinglefs_protocol::session::Mutation;
 use shinglefs_protocol::{FileError, InodeId, Result};
@@ -21,6 +24,28 @@ impl Client {
     pub async fn get_attributes(&self, inode: InodeId) -> Result<Attributes> {
         let (attributes, pending) = self.sample_attributes(inode).await?;
         Ok(self.observe_attributes(attributes, pending))
+    }
+
+    /// Sends one request to each shard, and omits deleted inodes.
+    pub async fn get_batch_attributes(
+        &self,
+        inodes: impl IntoIterator<Item = InodeId>,
+    ) -> Result<BTreeMap<InodeId, Attributes>> {
+        let (mut batches, mut pending_writes) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for inode in inodes {
+            batches.entry(inode.shard()).or_default().push(inode);
+            let pending = self.sample_pending_writes(inode).await;
+            pending_writes.extend(pending.map(|pending| (inode, pending)));
+        }
+        let calls = batches.into_iter().map(async |(shard, inodes)| {
+            let request = GetBatchAttributes { shard, inodes };
+            self.cluster().call_shard(&request).await
+        });
+        let records = try_join_all(calls).await?.into_iter().flatten().flatten();
+        Ok(BTreeMap::from_iter(records.map(|record| {
+            let pending = pending_writes.remove(&record.inode);
+            (record.inode, self.observe_attributes(record, pending))
+        })))
     }
 
     /// Returns the committed attributes, and the writes that they may lack.
@@ -214,6 +239,7 @@ pub(crate) mod tests {
             modification_time: Timestamp::default(),
             change_time: Timestamp::default(),
             data_version: 0,
+            acl_digest: None,
         }
     }
 }

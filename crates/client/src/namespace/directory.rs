@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shinglefs_protocol::file::{DirectoryEntry, DirectoryPage, ReadDirectory};
+use shinglefs_protocol::file::{Attributes, DirectoryEntry, DirectoryPage, ReadDirectory};
 use shinglefs_protocol::maintenance::FindName;
-use shinglefs_protocol::{InodeId, Result};
+use shinglefs_protocol::{Error, FileError, InodeId, Result};
 
 use crate::{Client, OpenHandle};
 
@@ -26,13 +26,8 @@ impl Client {
         &self,
         directory: InodeId,
     ) -> Result<Option<(InodeId, Bytes)>> {
-        let after_cookie = i64::MAX as u64;
         let parent = self
-            .cluster()
-            .call_shard(&ReadDirectory {
-                directory,
-                after_cookie,
-            })
+            .read_directory(directory, i64::MAX as u64)
             .await?
             .parent;
         let request = FindName {
@@ -52,6 +47,53 @@ impl Client {
         let (handle, page) = self.state.sessions.open_file(directory).await?;
         self.leases().refresh_parent(page.attributes);
         Ok(handle)
+    }
+
+    /// Takes no lease and starts no prefetch, which suits a scan of a whole tree.
+    pub async fn read_directory(
+        &self,
+        directory: InodeId,
+        after_cookie: u64,
+    ) -> Result<DirectoryPage> {
+        self.cluster()
+            .call_shard(&ReadDirectory {
+                directory,
+                after_cookie,
+            })
+            .await
+    }
+
+    /// Returns the first `count_entries` of a page with their attributes, and the cookie of any further ones.
+    pub async fn list_attributes(
+        &self,
+        directory: InodeId,
+        after_cookie: u64,
+        count_entries: impl FnOnce(&[DirectoryEntry]) -> usize,
+    ) -> Result<(Vec<(Bytes, Attributes)>, Option<u64>)> {
+        let DirectoryPage {
+            mut entries,
+            is_last,
+            ..
+        } = self.read_directory(directory, after_cookie).await?;
+        let has_more = !entries.split_off(count_entries(&entries)).is_empty() || !is_last;
+        let next_cookie = entries
+            .last()
+            .filter(|_| has_more)
+            .map(|entry| entry.cookie);
+        let inodes = Vec::from_iter(entries.iter().map(|entry| entry.target.inode));
+        let (records, mut results) = (self.get_batch_attributes(inodes).await?, Vec::new());
+        for DirectoryEntry { name, target, .. } in entries {
+            let attributes = match records.get(&target.inode) {
+                Some(attributes) => *attributes,
+                // A rename may have replaced the inode, and so have kept the name.
+                None => match self.look_up(directory, name.clone()).await {
+                    Err(Error::File(FileError::NotFound)) => continue,
+                    result => result?,
+                },
+            };
+            results.push((name, attributes));
+        }
+        Ok((results, next_cookie))
     }
 
     pub fn open_directory(&self, inode: InodeId) -> Directory {
@@ -96,11 +138,9 @@ impl Directory {
         if after_cookie == 0 {
             return self.client.leases().list_directory(directory).await;
         }
-        let request = ReadDirectory {
-            directory,
-            after_cookie,
-        };
-        Ok(Arc::new(self.client.cluster().call_shard(&request).await?))
+        Ok(Arc::new(
+            self.client.read_directory(directory, after_cookie).await?,
+        ))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Operations on directory entries.
 
+pub(crate) mod acls;
 pub(crate) mod attributes;
 pub(crate) mod directory;
 pub(crate) mod directory_scans;
@@ -29,6 +30,8 @@ pub struct NewInode {
     pub parent: InodeId,
     pub name: Bytes,
     pub mode: u16,
+    /// See [`CreateInode::umask`].
+    pub umask: Option<u16>,
     pub uid: u32,
     pub gid: u32,
 }
@@ -47,6 +50,7 @@ impl NewInode {
             symlink_target: Bytes::new(),
             handle_sequence: None,
             inode_shard: None,
+            umask: self.umask,
         })
     }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use fuser::{Errno, SetAttr, TimeOrNow};
 use rustix::fs::Access;
 use rustix::thread::CapabilitySet;
+use shinglefs_protocol::acl::{Acl, AclTag};
 use shinglefs_protocol::file::Permissions;
 
 use crate::context::RequestContext;
@@ -99,15 +100,35 @@ impl Credentials {
         self.gids.contains(&inode.gid) || self.has_capability(CapabilitySet::FSETID, inode)
     }
 
-    pub fn may_access(&self, inode: Permissions, access: Access) -> bool {
-        let class_bits = match self.gids.contains(&inode.gid) {
-            _ if self.uid == inode.uid => 0o100,
-            true => 0o010,
-            false if self.is_complete => 0o001,
-            false => 0o011,
-        };
-        let required_bits = access.bits() as u16 * class_bits;
-        inode.mode & required_bits == required_bits
+    /// Applies the mode and the access ACL. Unknown groups neither grant nor evade an entry.
+    fn is_granted(&self, inode: Permissions, acl: Option<&Acl>, access: Access) -> bool {
+        let has_access = |bits: u16| access.bits() as u16 & !bits & 0o7 == 0;
+        let mask = inode.mode >> 3;
+        if self.uid == inode.uid {
+            return has_access(inode.mode >> 6);
+        }
+        // The kernel ignores an ACL whose mask is empty.
+        let entries = (acl.filter(|_| mask & 0o7 != 0))
+            .map_or(&[(AclTag::OwningGroup, 0o7)][..], Acl::entries);
+        let (mut is_member, mut is_any_group_denied) = (false, false);
+        for &(tag, bits) in entries {
+            let gid = match tag {
+                AclTag::User(uid) if uid == self.uid => return has_access(bits & mask),
+                AclTag::OwningGroup => inode.gid,
+                AclTag::Group(gid) => gid,
+                _ => continue,
+            };
+            if self.gids.contains(&gid) && has_access(bits & mask) {
+                return true;
+            }
+            is_member |= self.gids.contains(&gid);
+            is_any_group_denied |= !has_access(bits & mask);
+        }
+        !is_member && has_access(inode.mode) && (self.is_complete || !is_any_group_denied)
+    }
+
+    pub fn may_access(&self, inode: Permissions, acl: Option<&Acl>, access: Access) -> bool {
+        self.is_granted(inode, acl, access)
             || access == Access::READ_OK
                 && self.has_capability(CapabilitySet::DAC_READ_SEARCH, inode)
             || (!access.contains(Access::EXEC_OK) || inode.mode & 0o111 != 0)
@@ -123,7 +144,7 @@ impl Credentials {
         let is_setgid = values.mode.is_some_and(|mode| mode.bits() & SETGID != 0);
         self.gids
             .extend(values.gid.or(is_setgid.then_some(checked.gid)));
-        match self.check_change(checked, values, true) {
+        match self.check_change(checked, None, values, true) {
             Ok(()) => {}
             Err(Errno::EACCES) => self.gids.push(checked.gid),
             Err(_) => {
@@ -136,7 +157,7 @@ impl Credentials {
 
     /// Checks a `SETATTR`. A truncation that `has_handle` was permitted at the open.
     pub fn check_change(
-        &self, inode: Permissions, values: &SetAttr, has_handle: bool,
+        &self, inode: Permissions, acl: Option<&Acl>, values: &SetAttr, has_handle: bool,
     ) -> Result<(), Errno> {
         let is_own_change = self.uid == inode.uid
             && values.uid.is_none_or(|uid| uid == inode.uid)
@@ -157,7 +178,7 @@ impl Credentials {
             || (is_owner_required || values.mode.is_some()) && !self.may_act_as_owner(inode)
         {
             Err(Errno::EPERM)
-        } else if is_write_required && !self.may_access(inode, Access::WRITE_OK) {
+        } else if is_write_required && !self.may_access(inode, acl, Access::WRITE_OK) {
             Err(Errno::EACCES)
         } else {
             Ok(())
@@ -183,9 +204,50 @@ mod tests {
     #[test]
     fn unknown_groups_neither_grant_nor_evade_group_bits() {
         let actual = [(0o640, 7), (0o640, 8), (0o604, 8), (0o644, 8)].map(|(mode, gid)| {
-            create_credentials(7).may_access(Permissions { mode, uid: 1, gid }, Access::READ_OK)
+            create_credentials(7).may_access(
+                Permissions { mode, uid: 1, gid },
+                None,
+                Access::READ_OK,
+            )
         });
         assert_eq!(actual, [true, false, false, true]);
+    }
+
+    #[test]
+    fn first_matching_class_of_an_acl_decides_within_the_mask() {
+        use AclTag::{Group, Mask, Other, Owner, OwningGroup, User};
+        let tags = [
+            Owner,
+            User(2),
+            User(3),
+            OwningGroup,
+            Group(2),
+            Group(4),
+            Group(5),
+            Mask,
+            Other,
+        ];
+        let acl = Acl::new(tags.into_iter().zip([6, 0, 7, 6, 6, 4, 0, 6, 4]).collect()).unwrap();
+        let inode = Permissions {
+            mode: 0o664,
+            uid: 1,
+            gid: 1,
+        };
+        let get_bits = |uid, is_complete| {
+            let credentials = Credentials {
+                is_complete,
+                ..create_credentials(uid)
+            };
+            let accesses = [Access::READ_OK, Access::WRITE_OK, Access::EXEC_OK].into_iter();
+            let granted =
+                accesses.filter(|&access| credentials.may_access(inode, Some(&acl), access));
+            granted.collect::<Access>().bits()
+        };
+        assert_eq!(
+            [2, 3, 4, 5, 6].map(|uid| get_bits(uid, true)),
+            [0, 6, 4, 0, 4]
+        );
+        assert_eq!(get_bits(6, false), 0);
     }
 
     #[test]

@@ -22,7 +22,7 @@ use callers::Caller;
 pub struct RequestContext {
     /// `u32::MAX` if the request has none.
     pub uid: u32,
-    gid: u32,
+    pub gid: u32,
     /// A create names the group of its directory, if the caller is a member.
     pub supplementary_gid: Option<u32>,
     /// `None` outside the mount's pid namespace.

@@ -323,6 +323,7 @@ mod tests {
             modification_time: Default::default(),
             change_time: Default::default(),
             data_version: 0,
+            acl_digest: None,
         };
         let mut nodes = DirectoryNodes::default();
         assert_eq!(

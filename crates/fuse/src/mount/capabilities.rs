@@ -14,13 +14,15 @@ const MAX_BACKGROUND_REQUEST_COUNT: u16 = u16::MAX;
 const CONGESTION_REQUEST_COUNT: u16 = 768;
 const LINUX_5_16_VERSION: Version = Version(7, 35);
 const LINUX_6_16_VERSION: Version = Version(7, 44);
-/// Without these, locks would be local to the host, and a short read through `io_uring` would repeat
+/// Without these, locks would be local to the host, ACLs would not apply, and a short read through `io_uring` would repeat
 /// its bytes. `FUSE_ATOMIC_O_TRUNC` is absent, because with it a truncation does not exclude appends.
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_POSIX_LOCKS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_ASYNC_DIO)
     .union(InitFlags::FUSE_PARALLEL_DIROPS)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
+    .union(InitFlags::FUSE_POSIX_ACL)
+    .union(InitFlags::FUSE_DONT_MASK)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
 /// An NFS export is refused, because its file handles would go stale when the kernel forgets an inode.
 const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP

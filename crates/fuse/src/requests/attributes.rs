@@ -14,6 +14,7 @@ use crate::context::RequestContext;
 use crate::context::callers::Caller;
 use crate::convert::RequestResult;
 use crate::inodes::table::Nodes;
+use crate::requests::permissions::fetch_access_rules;
 use crate::requests::privileges::{SETGID, UnprivilegedCaller};
 
 /// How long `umount` waits for the current attributes of the mount point.
@@ -148,9 +149,11 @@ impl InodeAttributes {
         let mut assumed = checked.filter(|_| is_conditional || values.size.is_some());
         loop {
             let mut changes = requested.clone();
-            let current = match assumed.take() {
-                Some(permissions) => permissions,
-                None => self.fetch_attributes(node).await?.permissions(),
+            let (current, acl) = match assumed.take() {
+                Some(permissions) => (permissions, None),
+                None => {
+                    fetch_access_rules(&self.client, self.fetch_attributes(node).await?).await?
+                }
             };
             let is_checked = checked == Some(current);
             if !is_checked {
@@ -158,7 +161,7 @@ impl InodeAttributes {
                 if let Some(checked) = checked {
                     credentials.infer_from_approval(checked, &values);
                 }
-                credentials.check_change(current, &values, has_handle)?;
+                credentials.check_change(current, acl.as_ref(), &values, has_handle)?;
                 if !credentials.may_set_setgid(current) {
                     changes.mode = changes.mode.map(|mode| mode & !SETGID);
                 }

@@ -26,7 +26,7 @@ use crate::mount::capabilities::KernelFeatures;
 use crate::requests::attributes::InodeAttributes;
 use crate::requests::entries::Entries;
 use crate::requests::open_file::OpenFile;
-use crate::requests::permissions::find_protection_level;
+use crate::requests::permissions::{fetch_access_rules, find_protection_level};
 use crate::requests::privileges::UnprivilegedCaller;
 
 /// The `GETATTR` of a call with a path follows its `LOOKUP` within this time.
@@ -204,8 +204,12 @@ impl FileHandles {
             // The kernel checks no permission on a file that it takes for new. `ESTALE` makes it
             // resolve the path again and decide by itself.
             let credentials = request.requester.read_credentials();
+            let (permissions, acl) = match fetch_access_rules(client, existing).await {
+                Err(Error::File(FileError::StaleInode)) => continue,
+                result => result?,
+            };
             let is_permitted =
-                credentials.may_access(existing.permissions(), get_required_access(flags));
+                credentials.may_access(permissions, acl.as_ref(), get_required_access(flags));
             let is_protected = self.is_protected(location.0, &existing, request.requester);
             if existing.kind == FileKind::Directory {
                 return Err(Errno::EISDIR.into());

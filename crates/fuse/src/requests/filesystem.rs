@@ -16,7 +16,7 @@ use fuser::{
     ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
     XattrFlags,
 };
-use rustix::fs::{Access, OFlags};
+use rustix::fs::OFlags;
 use rustix::thread::CapabilitySet;
 use shinglefs_client::{ChangeKind, SeekTarget};
 use shinglefs_protocol::InodeId;
@@ -50,7 +50,7 @@ use crate::requests::replies::{
     send_entry, send_listing, send_statistics, send_xattr,
 };
 use crate::requests::write::WriteRequest;
-use crate::requests::xattrs::{Xattrs, is_xattr_supported};
+use crate::requests::xattrs::{Xattrs, is_xattr_readable};
 
 /// `FUSE_INIT` sets `features`. The caller then sets `services`, before the session runs.
 #[derive(Clone, Default)]
@@ -125,8 +125,8 @@ impl FuseFilesystem {
     }
 
     fn create_entry(
-        &self, request: &Request, (parent, name): (INodeNo, &OsStr), mode: Mode, owner: Owner,
-        content: NewContent, reply: ReplyEntry,
+        &self, request: &Request, (parent, name): (INodeNo, &OsStr), mode: (Mode, Mode),
+        owner: Owner, content: NewContent, reply: ReplyEntry,
     ) {
         let new_inode = to_new_inode(
             self.get_services().nodes.get_inode(parent),
@@ -164,33 +164,17 @@ impl FuseFilesystem {
         );
     }
 
-    /// The mode applies only to the `user` namespace.
-    fn check_xattr_access(
-        &self, request: &Request, node: INodeNo, name: &OsStr, access: Access,
-    ) -> RequestResult<()> {
-        if !name.as_bytes().starts_with(b"user.") {
-            return Ok(());
-        }
-        (self.get_services().permissions).check_access(
-            RequestContext::from_request(request),
-            node,
-            access,
-        )
-    }
-
     fn change_xattr(
         &self, request: &Request, node: INodeNo, name: &OsStr, value: Option<&[u8]>,
-        flags: XattrFlags, reply: ReplyEmpty,
+        (flags, is_setgid_cleared): (XattrFlags, bool), reply: ReplyEmpty,
     ) {
-        if let Err(error) = self.check_xattr_access(request, node, name, Access::WRITE_OK) {
-            return reply.error(error.0);
-        }
+        let requester = RequestContext::from_request(request);
         let (name, value) = (to_bytes(name), value.map(Bytes::copy_from_slice));
         dispatch!(
             (self, request, Mutation, node, reply),
             Call::start(request, Operation::Other),
-            |services| Xattrs::new(&services.client, &services.nodes, node)
-                .set_value(name, value, flags)
+            |services| Xattrs::new(&services.permissions, requester, node)
+                .set_value(name, value, flags, is_setgid_cleared)
                 .await?,
             send_empty
         );
@@ -418,20 +402,28 @@ impl Filesystem for FuseFilesystem {
 
     fn mknod(
         &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode,
-        _: Mode, device_number: u32, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
+        umask: Mode, device_number: u32, owner: Owner, _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
     ) {
         let content = NewContent::Node(to_file_kind(file_type), device_number);
-        self.create_entry(request, (parent, name), mode, owner, content, reply);
+        self.create_entry(
+            request,
+            (parent, name),
+            (mode, umask),
+            owner,
+            content,
+            reply,
+        );
     }
 
     fn mkdir(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, owner: Owner,
-        _: &[SecurityContext<'_>], reply: ReplyEntry,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode,
+        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         self.create_entry(
             request,
             (parent, name),
-            mode,
+            (mode, umask),
             owner,
             NewContent::Directory,
             reply,
@@ -446,7 +438,7 @@ impl Filesystem for FuseFilesystem {
         self.create_entry(
             request,
             (parent, name),
-            Mode::from_bits_truncate(0o777),
+            (Mode::from_bits_truncate(0o777), Mode::empty()),
             owner,
             content,
             reply,
@@ -510,7 +502,8 @@ impl Filesystem for FuseFilesystem {
             |services| {
                 services
                     .permissions
-                    .check_access(requester, node, get_required_access(flags))?;
+                    .check_access(requester, node, get_required_access(flags))
+                    .await?;
                 services.entries.prepare_open(node).await;
                 let handle = services.files.open_file(InodeId(node.0), flags).await?;
                 services.record_opener(handle.0, requester);
@@ -521,14 +514,14 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn create(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode,
         flags: OpenFlags, is_unprivileged: bool, owner: Owner, _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
         let new_inode = to_new_inode(
             self.get_services().nodes.get_inode(parent),
             name,
-            mode,
+            (mode, umask),
             owner,
         );
         let open = OpenRequest::new(request, owner, flags, is_unprivileged);
@@ -547,13 +540,13 @@ impl Filesystem for FuseFilesystem {
     }
 
     fn tmpfile(
-        &self, request: &Request, parent: INodeNo, mode: Mode, _: Mode, flags: OpenFlags, _: bool,
-        owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
+        &self, request: &Request, parent: INodeNo, mode: Mode, umask: Mode, flags: OpenFlags,
+        _: bool, owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
         let new_inode = to_new_inode(
             self.get_services().nodes.get_inode(parent),
             OsStr::new(""),
-            mode,
+            (mode, umask),
             owner,
         );
         let open = OpenRequest::new(request, owner, flags, false);
@@ -821,16 +814,30 @@ impl Filesystem for FuseFilesystem {
 
     fn setxattr(
         &self, request: &Request, node: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags,
-        _: u32, _: bool, reply: ReplyEmpty,
+        _: u32, is_setgid_cleared: bool, reply: ReplyEmpty,
     ) {
-        self.change_xattr(request, node, name, Some(value), flags, reply);
+        self.change_xattr(
+            request,
+            node,
+            name,
+            Some(value),
+            (flags, is_setgid_cleared),
+            reply,
+        );
     }
 
     fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         if let Some(call) = self.get_services().kernel.loopback.find_call(request) {
             return call.answer_removexattr(reply);
         }
-        self.change_xattr(request, node, name, None, XattrFlags::XATTR_REPLACE, reply);
+        self.change_xattr(
+            request,
+            node,
+            name,
+            None,
+            (XattrFlags::XATTR_REPLACE, false),
+            reply,
+        );
     }
 
     fn getxattr(
@@ -860,18 +867,19 @@ impl Filesystem for FuseFilesystem {
         {
             cache.state.lock().record_capability_query();
         }
-        if !is_xattr_supported(name.as_bytes()) {
+        if !is_xattr_readable(name.as_bytes()) {
             return reply.error(Errno::EOPNOTSUPP);
         }
-        if let Err(error) = self.check_xattr_access(request, node, name, Access::READ_OK) {
-            return reply.error(error.0);
+        // The kernel then checks the mode alone, and caches no ACL.
+        if self.is_loopback_request(request) {
+            return reply.error(Errno::EAGAIN);
         }
-        let name = to_bytes(name);
+        let (requester, name) = (RequestContext::from_request(request), to_bytes(name));
         let respond = move |reply, value| send_xattr(reply, value, capacity_bytes);
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Other),
-            |services| Xattrs::new(&services.client, &services.nodes, node)
+            |services| Xattrs::new(&services.permissions, requester, node)
                 .get_value(name)
                 .await?,
             respond
@@ -884,8 +892,8 @@ impl Filesystem for FuseFilesystem {
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Other),
-            |services| Xattrs::new(&services.client, &services.nodes, node)
-                .list_names(requester)
+            |services| Xattrs::new(&services.permissions, requester, node)
+                .list_names()
                 .await?,
             respond
         );

@@ -1,7 +1,9 @@
 //! Answers the requests of the kernel, with one module for each family.
 
 pub(crate) mod accounting;
+pub(crate) mod acls;
 pub(crate) mod attributes;
+pub(crate) mod batches;
 pub(crate) mod busy_poll;
 pub(crate) mod directories;
 pub(crate) mod dispatch;

@@ -12,16 +12,18 @@ use std::time::{Duration, Instant};
 use fuser::{Errno, INodeNo};
 use rustix::fs::Access;
 use shinglefs_client::Client;
-use shinglefs_protocol::file::{ExpectedEntry, FileKind, Permissions};
+use shinglefs_protocol::acl::{Acl, AclKind};
+use shinglefs_protocol::file::{Attributes, ExpectedEntry, FileKind, Permissions};
 use shinglefs_protocol::{Error, FileError};
 
 use crate::context::RequestContext;
+use crate::context::credentials::Credentials;
 use crate::convert::{RequestResult, to_entry_error};
 use crate::inodes::aliases::Location;
 use crate::inodes::table::Nodes;
 use crate::kernel::node_calls::NodeCalls;
 
-const STICKY_BIT: u16 = 0o1000;
+pub const STICKY_BIT: u16 = 0o1000;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 
 /// Returns the lowest `fs.protected_regular` at which `uid` may not open `file` in `directory` with
@@ -32,6 +34,14 @@ pub fn find_protection_level(directory: Permissions, file: Permissions, uid: u32
         mode if mode & 0o002 != 0 => Some(1),
         mode => (mode & 0o020 != 0).then_some(2),
     }
+}
+
+/// Returns the permissions and the access ACL of one state of the inode: that of `attributes`, or a later one.
+pub async fn fetch_access_rules(
+    client: &Client, mut attributes: Attributes,
+) -> Result<(Permissions, Option<Acl>), Error> {
+    let acl = client.get_acl(&mut attributes, AclKind::Access).await?;
+    Ok((attributes.permissions(), acl))
 }
 
 /// What the kernel knows of one node's permissions.
@@ -141,18 +151,28 @@ impl PermissionChecker {
     }
 
     /// Repeats the kernel's check if that may have used old permissions.
-    pub fn check_access(
+    pub async fn check_access(
         &self, requester: RequestContext, node: INodeNo, access: Access,
     ) -> RequestResult<()> {
-        match self.find_unapplied(node) {
-            Some(state)
-                if !requester
-                    .read_credentials()
-                    .may_access(state.latest, access) =>
-            {
-                Err(Errno::EACCES.into())
-            }
-            _ => Ok(()),
+        if self.find_unapplied(node).is_some() {
+            Box::pin(self.check_current_access(&requester.read_credentials(), node, access))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the permissions that it has checked.
+    pub async fn check_current_access(
+        &self, credentials: &Credentials, node: INodeNo, access: Access,
+    ) -> RequestResult<Permissions> {
+        let attributes = self
+            .client
+            .get_attributes(self.nodes.resolve_alias(node))
+            .await?;
+        let (permissions, acl) = fetch_access_rules(&self.client, attributes).await?;
+        match credentials.may_access(permissions, acl.as_ref(), access) {
+            true => Ok(permissions),
+            false => Err(Errno::EACCES.into()),
         }
     }
 

@@ -217,6 +217,7 @@ pub mod tests {
                 modification_time: time,
                 change_time: time,
                 data_version: 0,
+                acl_digest: None,
             };
             self.inodes.insert(inode, attributes);
             if kind == FileKind::Directory {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shinglefs_protocol::file::{
-    Attributes, DirectoryPage, ExtentPage, GetExtents, GetXattrs, OpenFile, ReadDirectory,
-    ReadSymlink,
+    Attributes, DirectoryPage, ExtentPage, GetBatchAttributes, GetExtents, GetXattrs, OpenFile,
+    ReadDirectory, ReadSymlink,
 };
 use shinglefs_protocol::maintenance::{
     FindName, GetLossTime, LinkChange, ListAppliedTransactions, ListColumns, ListInodes,
@@ -110,6 +110,20 @@ impl ShardLeader {
             state.read_extent_page(inode, offset)
         })
         .await
+    }
+
+    pub(crate) async fn get_batch_attributes(
+        self: Arc<Self>,
+        request: GetBatchAttributes,
+    ) -> Result<Vec<Option<Attributes>>> {
+        self.confirm_leadership().await?;
+        let mut records = Vec::with_capacity(request.inodes.len());
+        for inode in request.inodes {
+            self.wait_for_intents(ReadScope::InodeAndEntries(inode))
+                .await;
+            records.push(self.group.read(|state| state.get_attributes(inode).ok()));
+        }
+        Ok(records)
     }
 
     pub(crate) async fn get_xattrs(

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use shinglefs_protocol::acl::AclKind;
 use shinglefs_protocol::file::{
     Attributes, ChangeRange, CommitWrites, FileKind, FileUpdate, LIFETIME_XATTR, MAX_EXTENT_COUNT,
     MAX_FILE_SIZE_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES, Precondition, SetAttributes, SetXattr,
@@ -14,6 +15,7 @@ use shinglefs_protocol::quota::Amount;
 use shinglefs_protocol::segment::{count_unmapped_bytes, hash_extents};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 
+use super::acls::apply_acl_change;
 use super::extents::ExtentOrigin;
 use super::inode::convert_to_timestamp;
 use super::legacy_history::recent_changes::DataChangeKind;
@@ -49,7 +51,7 @@ fn compute_modification_time(
     }
 }
 
-fn count_xattr_bytes(xattrs: &[(Bytes, Bytes)]) -> usize {
+pub(super) fn count_xattr_bytes(xattrs: &[(Bytes, Bytes)]) -> usize {
     xattrs
         .iter()
         .map(|(name, value)| name.len() + value.len())
@@ -94,6 +96,22 @@ impl ShardState {
         if let Some(size_bytes) = request.size_bytes {
             self.get_regular_file(request.inode)?;
             get_range_end(0, size_bytes)?;
+        }
+        let mut mode = request.mode;
+        if let Some(change) = &request.acls {
+            let old_xattrs = self.find_xattrs(request.inode);
+            let old_mode = mode.unwrap_or(attributes.mode);
+            let (xattrs, new_mode) =
+                apply_acl_change(change, attributes.kind, old_xattrs.to_vec(), old_mode)?;
+            let is_growing = estimate_xattr_bytes(&xattrs) > estimate_xattr_bytes(old_xattrs);
+            check_condition(
+                !(is_growing && context.is_at_memory_cap),
+                FileError::NoSpace,
+            )?;
+            self.store_xattrs(request.inode, xattrs);
+            mode = Some(new_mode);
+        }
+        if let Some(size_bytes) = request.size_bytes {
             if size_bytes == 0 {
                 self.record_replacement(request.inode, request.inode);
             }
@@ -119,7 +137,7 @@ impl ShardState {
         if request.is_privilege_cleared && inode.kind != FileKind::Directory {
             inode.mode = clear_privilege_bits(inode.mode);
         }
-        inode.mode = request.mode.unwrap_or(inode.mode) & MODE_MASK | inode.mode & !MODE_MASK;
+        inode.mode = mode.unwrap_or(inode.mode) & MODE_MASK | inode.mode & !MODE_MASK;
         inode.gid = request.gid.unwrap_or(inode.gid);
         if let Some(time) = request.access_time {
             inode.access_time_ns = time.to_nanoseconds();
@@ -127,7 +145,7 @@ impl ShardState {
         if let Some(time) = request.modification_time {
             inode.modification_time_ns = time.to_nanoseconds();
         }
-        let attributes = inode.to_attributes(request.inode);
+        let attributes = self.get_attributes(request.inode)?;
         if request.modification_time.is_some() {
             self.lease_holders.record_explicit_time(request.inode);
             self.explicit_times.record_change(request.inode);
@@ -338,7 +356,7 @@ impl ShardState {
         file.size_bytes = size_bytes;
         file.data_version += 1;
         file.modification_time_ns = modification_time.to_nanoseconds();
-        let attributes = file.to_attributes(update.inode);
+        let attributes = self.get_attributes(update.inode)?;
         self.record_update(update, base_offset);
         if !update.is_time_implicit {
             self.lease_holders.record_explicit_time(update.inode);
@@ -391,10 +409,11 @@ impl ShardState {
 
     pub fn get_xattrs(&self, inode: InodeId) -> Result<Vec<(Bytes, Bytes)>, FileError> {
         self.get_inode(inode)?;
-        Ok(self
-            .xattrs
-            .get(&inode)
-            .map_or_else(Vec::new, |xattrs| xattrs.to_vec()))
+        Ok(self.find_xattrs(inode).to_vec())
+    }
+
+    pub(super) fn find_xattrs(&self, inode: InodeId) -> &[(Bytes, Bytes)] {
+        self.xattrs.get(&inode).map_or(&[], |xattrs| xattrs)
     }
 
     pub(super) fn store_xattrs(&mut self, inode: InodeId, xattrs: Vec<(Bytes, Bytes)>) {
@@ -420,7 +439,7 @@ impl ShardState {
         } = request;
         let mut xattrs = self.get_xattrs(inode)?;
         check_condition(
-            !name.is_empty() && !name.contains(&0),
+            !name.is_empty() && !name.contains(&0) && AclKind::from_xattr_name(&name).is_none(),
             FileError::InvalidArgument,
         )?;
         check_condition(name.len() <= MAX_NAME_BYTES, FileError::AttributeTooLarge)?;

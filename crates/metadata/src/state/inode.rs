@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shinglefs_protocol::file::{Attributes, FileKind, LIFETIME_XATTR, Timestamp};
+use shinglefs_protocol::acl::AclDigest;
+use shinglefs_protocol::file::{Attributes, FileKind, Timestamp};
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{FileError, InodeId, ShardId, TreeId};
 
+use super::acls::list_inherited_xattrs;
 use super::entries::Directory;
 use super::files::MODE_MASK;
 use super::lifetime::LifetimeHistory;
@@ -91,7 +94,7 @@ impl Inode {
         self.data_version.saturating_sub(distance.into())
     }
 
-    pub fn to_attributes(&self, inode: InodeId) -> Attributes {
+    pub fn to_attributes(&self, inode: InodeId, xattrs: &[(Bytes, Bytes)]) -> Attributes {
         Attributes {
             inode,
             kind: self.kind,
@@ -109,6 +112,7 @@ impl Inode {
             modification_time: convert_to_timestamp(self.modification_time_ns),
             change_time: convert_to_timestamp(self.change_time_ns),
             data_version: self.data_version,
+            acl_digest: AclDigest::from_xattrs(xattrs),
         }
     }
 }
@@ -144,7 +148,9 @@ impl ShardState {
     }
 
     pub fn get_attributes(&self, inode: InodeId) -> Result<Attributes, FileError> {
-        Ok(self.get_inode(inode)?.to_attributes(inode))
+        Ok(self
+            .get_inode(inode)?
+            .to_attributes(inode, self.find_xattrs(inode)))
     }
 
     pub(super) fn create_root_directory(&mut self) {
@@ -163,6 +169,7 @@ impl ShardState {
             time: Timestamp::default(),
             tree: TreeId::NONE,
             writer: None,
+            inherited_acl: None,
         };
         self.counters.last_sequence = InodeId::ROOT.0;
         self.create_inode(InodeId::ROOT, &template);
@@ -196,12 +203,13 @@ impl ShardState {
         } else if template.kind == FileKind::Symlink {
             self.insert_symlink(inode, template.symlink_target.clone());
         }
-        if let Some(value) = &template.lifetime_xattr {
-            self.store_xattrs(inode, vec![(LIFETIME_XATTR.into(), value.clone())]);
+        let xattrs = list_inherited_xattrs(template);
+        if !xattrs.is_empty() {
+            self.store_xattrs(inode, xattrs);
         }
     }
 
-    pub(super) fn insert_symlink(&mut self, inode: InodeId, target: bytes::Bytes) {
+    pub(super) fn insert_symlink(&mut self, inode: InodeId, target: Bytes) {
         self.variable_bytes += target.len() as u64;
         self.symlinks.insert(inode, target);
     }

@@ -6,6 +6,7 @@
 //! - Fields marked as derived are functions of the others.
 //! - An inode with no link is in `orphans` until the leader finds that no session has it open.
 
+mod acls;
 mod command;
 mod drive_index;
 mod entries;

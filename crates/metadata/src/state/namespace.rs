@@ -13,6 +13,7 @@ use shinglefs_protocol::file::{
 use shinglefs_protocol::trash::RestoreEntry;
 use shinglefs_protocol::{FileError, InodeId, MAX_SHARD_COUNT, ShardId};
 
+use super::acls::{inherit_permissions, list_inherited_xattrs};
 use super::entries::{is_directory, validate_name};
 use super::files::MODE_MASK;
 use super::inode::{ANONYMOUS_BIT, Inode};
@@ -181,7 +182,11 @@ impl ShardState {
             time: change.creation_time,
             tree: self.get_tree(request.parent),
             writer: change.writer,
+            inherited_acl: None,
         };
+        if let Some(umask) = request.umask {
+            inherit_permissions(&mut template, self.find_xattrs(request.parent), umask)?;
+        }
         let parent = self.get_inode(request.parent)?;
         if parent.mode & SETGID_BIT != 0 {
             template.gid = parent.gid;
@@ -463,7 +468,9 @@ impl ShardState {
         };
         let attributes = match plan.prepared_steps.values().flatten().next() {
             None => self.get_attributes(inode)?,
-            Some(Step::CreateInode(template)) => Inode::new(template).to_attributes(inode),
+            Some(Step::CreateInode(template)) => {
+                Inode::new(template).to_attributes(inode, &list_inherited_xattrs(template))
+            }
             Some(_) => change.participants[0]
                 .vote
                 .linked_attributes

@@ -130,7 +130,7 @@ impl ShardState {
             .get(&inode)
             .or_else(|| self.trash.find_intact_inode(inode)))
         .filter(|record| record.kind != FileKind::Directory || record.link_count == 0)
-        .map(|record| record.to_attributes(inode))
+        .map(|record| record.to_attributes(inode, self.find_xattrs(inode)))
         .ok_or(FileError::StaleInode)
     }
 

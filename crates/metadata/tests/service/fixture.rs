@@ -255,6 +255,7 @@ pub fn build_create(parent: InodeId, name: &str, directory_shard: Option<u16>) -
         symlink_target: Bytes::new(),
         handle_sequence: None,
         inode_shard: directory_shard.map(ShardId),
+        umask: None,
     }
 }
 

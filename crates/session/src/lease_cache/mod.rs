@@ -374,6 +374,7 @@ fn copy_newer_times(target: &mut Attributes, source: &Attributes) {
             mode: target.mode,
             uid: target.uid,
             gid: target.gid,
+            acl_digest: target.acl_digest,
             ..*source
         };
     }

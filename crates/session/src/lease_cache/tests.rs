@@ -34,6 +34,7 @@ fn create_attributes(mode: u16, change_seconds: i64) -> Attributes {
         size_bytes: 0,
         allocated_bytes: 0,
         data_version: 0,
+        acl_digest: None,
     }
 }
 

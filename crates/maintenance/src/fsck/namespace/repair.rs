@@ -154,6 +154,7 @@ impl Repairer<'_> {
             symlink_target: Bytes::new(),
             handle_sequence: None,
             inode_shard: None,
+            umask: None,
         };
         let sessions = Sessions::for_worker(self.cluster.clone());
         let mut seconds = time.seconds;

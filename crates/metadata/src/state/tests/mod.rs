@@ -60,6 +60,7 @@ fn build_create(parent: InodeId, name: &str, kind: FileKind) -> CreateInode {
         },
         handle_sequence: None,
         inode_shard: None,
+        umask: None,
     }
 }
 

@@ -1,0 +1,22 @@
+# Tree commands run in the caller's process, and batch only what the kernel serializes
+
+## Problem
+
+With HDD timing, `rm -rf` removed 160 files a second and `cp -a` copied 30. Each call waits for a commit, and the kernel holds the directory's lock meanwhile.
+The commands must act with the caller's permissions and need no credentials. The goals are 20,000 removals, 5,000 copies and 200,000 counted files a second.
+
+## Options
+
+Only the chosen ones were built.
+
+| Option | Result |
+|---|---|
+| Threads with ordinary calls | 64 parallel `rm` reached 4,000 files a second, but one directory stays at 160. It remains the fallback |
+| The mount walks the tree, with the writer of `import` | It would repeat the kernel's checks for every entry, and not see bind mounts inside the tree. A source named by inode number would bypass the permissions of its ancestors. So `tree copy` does not share that writer |
+| An `ioctl` for each batch | The kernel passes it through a read-only bind mount |
+| `setxattr` in the `user` namespace | The kernel checks write permission, but not search permission, and `tar --xattrs` would apply such an attribute from an archive |
+| `setxattr` in the `system` namespace, with the directory's inode number in the value | Chosen. The kernel checks the mount's flags, and the mount the caller's credentials. Where it is unsure, it refuses, and the ordinary call decides |
+
+A copy is an `O_TMPFILE`, which takes no directory lock, and a batch links up to 64 complete files. That also makes a run repeatable: no name shows a partial file.
+
+Security modules see no `unlink` or `link` for a batch. The manual says so.

@@ -126,7 +126,7 @@ impl Client {
 }
 
 impl File {
-    fn new(inode: Arc<OpenInode>, id: u64, access: Access) -> Self {
+    pub(crate) fn new(inode: Arc<OpenInode>, id: u64, access: Access) -> Self {
         Self {
             buffer: inode.buffer.open_handle(access == Access::ReadWrite),
             has_written: AtomicBool::new(false),

@@ -11,6 +11,7 @@ mod namespace;
 mod open_inodes;
 mod read;
 mod space;
+mod takeover;
 pub mod write;
 
 use std::sync::Arc;
@@ -32,6 +33,8 @@ pub use namespace::directory::Directory;
 pub use read::{Fingerprint, SeekTarget};
 pub use shinglefs_session::OpenHandle;
 pub use space::SpaceStatistics;
+pub use takeover::FileDescription;
+pub use takeover::records::{InheritedRecords, Record, RecordKind, RecordStore, RecordValue};
 pub use write::{
     ErrorReport, LockRequirement, PageInvalidator, RangeLease, RecordLease, WritePosition,
 };

@@ -53,6 +53,11 @@ pub(crate) struct OpenInodeTable {
 }
 
 impl OpenInodeTable {
+    /// Makes later files get ids above `last_id`.
+    pub fn skip_file_ids(&mut self, last_id: u64) {
+        self.next_file_id = self.next_file_id.max(last_id);
+    }
+
     pub fn is_open_expected(&self) -> bool {
         (self.last_open_time).is_some_and(|time| time.elapsed() < OPEN_PREDICTION_DURATION)
     }

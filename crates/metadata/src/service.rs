@@ -135,6 +135,7 @@ impl MetadataService {
 
     pub fn register_routes(self: &Arc<Self>, router: &mut Router) {
         self.add_route(router, ShardLeader::open_session);
+        self.add_route(router, ShardLeader::replace_sessions);
         self.add_route(router, ShardLeader::close_session);
         self.add_route(router, ShardLeader::renew_session);
         self.add_route(router, ShardLeader::list_holders);

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::credit::{CreditReport, CreditUpdate};
+use crate::file::FileLock;
 use crate::lease::CacheKey;
 use crate::range_lease::{EventBatch, MessageBatch};
 use crate::{InodeId, Request, Role, SessionId, ShardId, TrafficClass};
@@ -119,6 +120,24 @@ pub struct OpenSession {
     pub mount_id: u64,
 }
 
+/// Opens the first session of a mount's new worker, which gets the locks of its predecessors' sessions. Those
+/// end in the same command, so no request of theirs takes effect later. A repetition returns the same session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplaceSessions {
+    pub shard: ShardId,
+    pub mount_id: u64,
+    /// Their mount ids.
+    pub predecessor_ids: Vec<u64>,
+    /// The shard keeps them, also without a link, until the new session has listed its handles.
+    pub open_inodes: Vec<InodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplacedSessions {
+    pub session: SessionId,
+    pub locks: Vec<(InodeId, FileLock)>,
+}
+
 /// Ends the session as its expiry would.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseSession {
@@ -176,4 +195,5 @@ define_queries! {
     400: OpenSession => SessionId, Client, |request| request.shard;
     401: CloseSession => (), Client, |request| request.shard;
     402: KeepAlive => Renewal, Client, |request| request.shard, IS_POINT_READ;
+    407: ReplaceSessions => ReplacedSessions, Client, |request| request.shard;
 }

@@ -12,6 +12,7 @@ mod lease_cache;
 mod lease_channel;
 mod leases;
 mod shard_link;
+mod takeover;
 mod term_clocks;
 mod waits;
 mod window;
@@ -42,6 +43,8 @@ use handles::PendingHandle;
 pub use lease_channel::{LeaseChannel, LeaseDelivery, LeaseEpoch};
 pub use leases::{FoundEntry, Leases};
 use shard_link::{Session, ShardLink};
+use takeover::Predecessors;
+pub use takeover::SessionReplacement;
 pub use waits::{WaitGuard, WaitLog};
 
 /// While a [`DeadlineGuard`] exists, a shard refuses a mutation that arrives this long after it was sent.
@@ -362,16 +365,25 @@ impl Sessions {
         }
     }
 
+    fn create_link(&self, shard: ShardId) -> Arc<ShardLink> {
+        Arc::new(ShardLink::new(shard, self.leases().get_channel(shard)))
+    }
+
+    fn start_link(&self, link: &Arc<ShardLink>, predecessors: Option<Predecessors>) {
+        let (cluster, mut tasks) = (&self.0.cluster, self.0.tasks.lock());
+        tasks.spawn(LeaseChannel::run_exchanges(link.clone(), cluster.clone()));
+        tasks.spawn((link.clone()).maintain_session(
+            cluster.clone(),
+            self.0.mount_id,
+            predecessors,
+        ));
+    }
+
     fn get_link(&self, shard: ShardId) -> Arc<ShardLink> {
         let mut links = self.0.links.lock();
         let link = links.entry(shard).or_insert_with(|| {
-            let link = Arc::new(ShardLink::new(shard, self.leases().get_channel(shard)));
-            let exchanges = LeaseChannel::run_exchanges(link.clone(), self.0.cluster.clone());
-            self.0.tasks.lock().spawn(exchanges);
-            self.0.tasks.lock().spawn(
-                link.clone()
-                    .maintain_session(self.0.cluster.clone(), self.0.mount_id),
-            );
+            let link = self.create_link(shard);
+            self.start_link(&link, None);
             link
         });
         link.record_use();

@@ -8,9 +8,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::session::{
-    CloseSession, InodeList, KeepAlive, OpenSession, Renewal, TermTime,
+    CloseSession, InodeList, KeepAlive, OpenSession, Renewal, ReplaceSessions, ReplacedSessions,
+    TermTime,
 };
-use shinglefs_protocol::{Error, InodeId, SessionId, ShardId};
+use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,6 +19,7 @@ use crate::credits::CreditPool;
 use crate::handles::HandleSet;
 use crate::lease_channel::LeaseChannel;
 use crate::leases::MutationGuard;
+use crate::takeover::Predecessors;
 use crate::term_clocks::TermClocks;
 use crate::window::Window;
 
@@ -106,24 +108,48 @@ impl ShardLink {
             .send_if_modified(|session| session.take_if(|session| session.id == id).is_some());
     }
 
-    pub(crate) async fn maintain_session(self: Arc<Self>, cluster: ClusterClient, mount_id: u64) {
+    async fn open_session(
+        &self,
+        cluster: &ClusterClient,
+        mount_id: u64,
+        predecessors: Option<&Predecessors>,
+    ) -> Result<ReplacedSessions> {
+        let shard = self.shard;
+        let Some(predecessors) = predecessors else {
+            let session = cluster.call_shard(&OpenSession { shard, mount_id }).await?;
+            let locks = Vec::new();
+            return Ok(ReplacedSessions { session, locks });
+        };
+        let request = ReplaceSessions {
+            shard,
+            mount_id,
+            predecessor_ids: predecessors.mount_ids.clone(),
+            open_inodes: Vec::from_iter(self.handles.list_inodes().0),
+        };
+        cluster.call_shard(&request).await
+    }
+
+    pub(crate) async fn maintain_session(
+        self: Arc<Self>,
+        cluster: ClusterClient,
+        mount_id: u64,
+        mut predecessors: Option<Predecessors>,
+    ) {
         let mut receiver = self.session.subscribe();
         loop {
             let request_time = Instant::now();
-            let id = match cluster
-                .call_shard(&OpenSession {
-                    shard: self.shard,
-                    mount_id,
-                })
+            let opened = match self
+                .open_session(&cluster, mount_id, predecessors.as_ref())
                 .await
             {
-                Ok(id) => id,
+                Ok(opened) => opened,
                 Err(error) => {
                     tracing::warn!(shard = %self.shard, %error, "cannot open a session");
                     sleep(MAX_KEEP_ALIVE_INTERVAL).await;
                     continue;
                 }
             };
+            let id = opened.session;
             let session = Arc::new(Session {
                 id,
                 window: Window::default(),
@@ -134,6 +160,10 @@ impl ShardLink {
             self.record_use();
             self.lease_channel.begin_session(id, request_time);
             self.session.send_replace(Some(session.clone()));
+            if let Some(predecessors) = predecessors.take() {
+                // The takeover may have been cancelled.
+                let _ = predecessors.result_sender.send(opened);
+            }
             tokio::select! {
                 biased;
                 () = async { drop(receiver.wait_for(Option::is_none).await) } => {}

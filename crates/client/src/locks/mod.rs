@@ -8,6 +8,7 @@
 //!   fails until the inode's last handle is closed.
 
 mod exclusive_locks;
+pub(crate) mod records;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -33,6 +34,7 @@ pub use exclusive_locks::ExclusiveLock;
 pub use requests::LockRequest;
 
 use crate::open_inodes::OpenInode;
+use crate::takeover::records::Record;
 use crate::{Client, File, LockRequirement};
 
 /// How long a cancelled request still tries to take a lock that is free.
@@ -71,6 +73,7 @@ struct HeldLocks {
     session: Option<SessionId>,
     /// By owner and handle.
     exclusive_locks: BTreeMap<(OwnerKey, u64), Arc<ExclusiveLock>>,
+    record: Record,
 }
 
 #[derive(Default)]
@@ -251,7 +254,14 @@ impl OpenInode {
         if lock.mode != LockMode::Exclusive {
             self.commit_dependent_writes((lock.is_flock, lock.owner))
                 .await;
+            self.record_locks(Some(&lock));
         }
+        let result = self.execute_lock(lock, file_id).await;
+        self.record_locks(None);
+        result
+    }
+
+    async fn execute_lock(&self, lock: FileLock, file_id: u64) -> Result<()> {
         let sessions = &self.client.state.sessions;
         let held_session = self.locks.held.lock().session;
         loop {

@@ -10,6 +10,11 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use shinglefs_protocol::{Error, FileError, Result};
 
+use super::records::RecordedDrops;
+
+/// A record for a successor has one range instead of more than these.
+const MAX_RECORDED_RANGE_COUNT: usize = 64;
+
 /// How an application has learned of a drop.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ErrorReport {
@@ -70,10 +75,39 @@ impl DroppedWrites {
             self.has_appends |= ranges.iter().any(Range::is_empty);
             (self.ranges).extend(ranges.into_iter().filter(|range| !range.is_empty()));
         }
+        self.count_drop(error, data_version);
+    }
+
+    fn count_drop(&mut self, error: Error, data_version: u64) {
         self.drop_count += 1;
         self.failed_writer_count = self.writer_count;
         self.drop_version = data_version;
         (self.error, self.report) = (Some(error), ErrorReport::None);
+    }
+
+    /// Returns `None` if no handle can have an error.
+    pub(super) fn describe_drops(&self) -> Option<RecordedDrops> {
+        let error = self.error.clone()?;
+        let ranges = match self.ranges.first().zip(self.ranges.last()) {
+            Some((first, last)) if self.ranges.len() > MAX_RECORDED_RANGE_COUNT => {
+                Vec::from_iter(Some(first.start..last.end))
+            }
+            _ => Vec::from_iter(self.ranges.iter().cloned()),
+        };
+        Some(RecordedDrops {
+            drop_count: self.drop_count,
+            error,
+            ranges,
+            appended_bytes: self.has_appends.then_some(self.appended_bytes),
+        })
+    }
+
+    /// Adds those of a predecessor as one drop, which no call has reported.
+    pub(super) fn restore_drops(&mut self, drops: RecordedDrops, data_version: u64) {
+        self.ranges.extend(drops.ranges);
+        self.has_appends = drops.appended_bytes.is_some();
+        self.appended_bytes = drops.appended_bytes.unwrap_or(0);
+        self.count_drop(drops.error, data_version);
     }
 
     /// Records that a later change has replaced or removed the bytes of `range`.

@@ -13,6 +13,7 @@ mod incomplete_files;
 mod leases;
 mod local_versions;
 mod packing;
+pub(crate) mod records;
 mod refused_stores;
 mod required_locks;
 mod shard_buffer;
@@ -33,6 +34,7 @@ use shinglefs_session::{ChangeClock, Sessions};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::RecordStore;
 pub(crate) use dropped_writes::DroppedWrites;
 pub use dropped_writes::ErrorReport;
 use file_state::FileState;
@@ -92,6 +94,7 @@ struct Context {
     is_closed: AtomicBool,
     lease_clock: Arc<Mutex<ChangeClock>>,
     handle_lister: std::sync::OnceLock<handle_checks::HandleLister>,
+    records: RecordStore,
 }
 
 impl Context {
@@ -152,6 +155,7 @@ impl WritePipeline {
             is_closed: AtomicBool::new(false),
             lease_clock: Arc::default(),
             handle_lister: Default::default(),
+            records: RecordStore::default(),
         };
         let shards = Arc::new(Shards {
             context: Arc::new(context),

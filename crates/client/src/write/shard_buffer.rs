@@ -18,6 +18,7 @@ use super::file_state::FileState;
 use super::leases::ShardLeases;
 use super::required_locks::poll_requirements;
 use super::{Context, Registration};
+use crate::RecordStore;
 
 /// Commits of different files that may be in flight at once.
 const MAX_COMMIT_COUNT: usize = 4;
@@ -44,6 +45,7 @@ pub(super) struct State {
     commit_count: usize,
     /// Bulk bytes that are queued, counted at the last dispatch and with each write since.
     bulk_bytes: usize,
+    records: RecordStore,
 }
 
 impl State {
@@ -69,8 +71,9 @@ impl State {
     pub(super) fn update_indexes(&mut self, inode: InodeId) {
         let (file, leases) = self.split_file(inode);
         leases.close_unused(inode, file);
-        self.get_file(inode).release_charges();
-        let file = &self.files[&inode];
+        let file = (self.files.get_mut(&inode)).expect("a referenced file has a state");
+        file.release_charges();
+        file.update_record(&self.records, inode);
         let is_incomplete = file.dropped_writes.is_incomplete();
         match is_incomplete {
             true => self.incomplete_inodes.insert(inode),
@@ -99,6 +102,7 @@ impl ShardBuffer {
             delay: BatchDelay::default(),
             commit_count: 0,
             bulk_bytes: 0,
+            records: context.records.clone(),
         };
         Self {
             context,
@@ -160,6 +164,7 @@ impl ShardBuffer {
         file.known_version = (file.known_version).max(handle.known_version.load(Ordering::Relaxed));
         let previous_bytes = count_bulk_bytes(file, parameters);
         file.remove_unused_locks();
+        file.record.create_record(&self.context.records, inode);
         push(file);
         state.bulk_bytes += count_bulk_bytes(file, parameters).saturating_sub(previous_bytes);
         let was_clean = state.dirty_inodes.is_empty();

@@ -113,6 +113,7 @@ impl LockQueues {
         predecessors.find_map(|waiter| {
             let (session, lock) = waiter.request;
             let is_grantable = waiter.expiry > now
+                && state.get_mount_id(session).is_ok()
                 && is_conflicting(&waiter.request, &request)
                 && state.find_lock_conflict(session, inode, lock).is_none();
             is_grantable.then_some(lock)

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use shinglefs_protocol::activity::{Holder, ListHolders, MAX_HOLDER_COUNT};
 use shinglefs_protocol::session::{
-    CloseSession, KeepAlive, OpenSession, Renewal, TermTime, WORKER_MOUNT_ID,
+    CloseSession, KeepAlive, OpenSession, Renewal, ReplaceSessions, ReplacedSessions, TermTime,
+    WORKER_MOUNT_ID,
 };
 use shinglefs_protocol::{Error, Result, SessionId};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::ShardLeader;
-use crate::state::{Action, Applied, HolderChanges};
+use crate::state::{Action, Applied, HolderChanges, Refusal};
 
 /// Exceeds the interval of a mount's keep-alives.
 const MAX_RENEWAL_AGE: Duration = Duration::from_secs(5);
@@ -46,11 +47,16 @@ impl ShardLeader {
         })
     }
 
-    pub(crate) async fn open_session(self: Arc<Self>, request: OpenSession) -> Result<SessionId> {
-        if self.is_evicted(request.mount_id) {
-            let reason = format!("mount {:016x} has been evicted", request.mount_id);
+    fn refuse_evicted_mount(&self, mount_id: u64) -> Result<()> {
+        if self.is_evicted(mount_id) {
+            let reason = format!("mount {mount_id:016x} has been evicted");
             return Err(Error::InvalidRequest { reason });
         }
+        Ok(())
+    }
+
+    pub(crate) async fn open_session(self: Arc<Self>, request: OpenSession) -> Result<SessionId> {
+        self.refuse_evicted_mount(request.mount_id)?;
         let hash_seed = self.environment.generate_u64();
         match self
             .propose(Action::OpenSession {
@@ -62,6 +68,47 @@ impl ShardLeader {
             Ok(Applied::SessionOpened(session)) => Ok(session),
             response => unreachable!("opening a session yielded {response:?}"),
         }
+    }
+
+    pub(crate) async fn replace_sessions(
+        self: Arc<Self>,
+        request: ReplaceSessions,
+    ) -> Result<ReplacedSessions> {
+        let (mount_id, predecessor_ids) = (request.mount_id, request.predecessor_ids);
+        (predecessor_ids.iter().chain([&mount_id]))
+            .try_for_each(|id| self.refuse_evicted_mount(*id))?;
+        for inode in request.open_inodes {
+            self.soft_state.lock().handles.expect_first_open(inode);
+        }
+        let action = Action::ReplaceSessions {
+            mount_id,
+            predecessor_ids,
+            hash_seed: self.environment.generate_u64(),
+        };
+        // The table must learn of the commit also if the request is cancelled.
+        let (leader, (sender, receiver)) = (self.clone(), oneshot::channel());
+        self.spawn_in_term(async move {
+            let result = leader
+                .propose(action)
+                .await
+                .and_then(|outcome| match outcome {
+                    Ok(Applied::SessionsReplaced { session, ended }) => {
+                        leader.range_leases.end_sessions(&ended);
+                        Ok(session)
+                    }
+                    Err(Refusal::Failed(error)) => Err(error),
+                    response => unreachable!("replacing sessions yielded {response:?}"),
+                });
+            sender.send(result)
+        });
+        let session = (receiver.await).unwrap_or_else(|_| Err(self.create_not_leader_error()))?;
+        let locks = self.group.read(|state| {
+            let locks = state
+                .list_held_locks(None)
+                .filter(|(_, held)| held.0 == session);
+            Vec::from_iter(locks.map(|(inode, (_, lock))| (inode, lock)))
+        });
+        Ok(ReplacedSessions { session, locks })
     }
 
     pub(crate) async fn close_session(self: Arc<Self>, request: CloseSession) -> Result<()> {

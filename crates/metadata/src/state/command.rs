@@ -49,6 +49,11 @@ pub enum Action {
         hash_seed: u64,
     },
     EndSessions(Vec<SessionId>),
+    ReplaceSessions {
+        mount_id: u64,
+        predecessor_ids: Vec<u64>,
+        hash_seed: u64,
+    },
     Mutate(RequestId, Change),
     Prepare(PrepareTransaction),
     Finish(FinishTransaction),
@@ -196,6 +201,10 @@ pub struct RequestResult {
 pub enum Applied {
     Done,
     SessionOpened(SessionId),
+    SessionsReplaced {
+        session: SessionId,
+        ended: Vec<SessionId>,
+    },
     Recorded(RequestResult),
     Prepared(Vote),
 }

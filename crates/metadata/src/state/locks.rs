@@ -135,6 +135,23 @@ impl ShardState {
         Ok(self.get_attributes(inode).ok())
     }
 
+    /// Gives the locks of `old_sessions` to `session`.
+    pub(super) fn transfer_locks(&mut self, old_sessions: &[SessionId], session: SessionId) {
+        for (inode, locks) in self.locks.clone() {
+            let is_old = |held: &HeldLock| old_sessions.contains(&held.0);
+            if locks.iter().any(is_old) {
+                let transfer = |held: &HeldLock| {
+                    if is_old(held) {
+                        (session, held.1)
+                    } else {
+                        *held
+                    }
+                };
+                self.store_locks(inode, locks.iter().map(transfer).collect());
+            }
+        }
+    }
+
     /// Releases the locks of all sessions that no longer exist.
     pub(super) fn release_abandoned_locks(&mut self) {
         for (inode, locks) in self.locks.clone() {

@@ -35,6 +35,7 @@ mod reservations;
 mod restore;
 mod rules;
 mod segments;
+mod session_replacement;
 mod sessions;
 mod snapshot;
 #[cfg(test)]
@@ -287,6 +288,18 @@ impl ShardState {
                 return Ok(Applied::SessionOpened(
                     self.open_session(context, mount_id, hash_seed)?,
                 ));
+            }
+            Action::ReplaceSessions {
+                mount_id,
+                predecessor_ids,
+                hash_seed,
+            } => {
+                return Ok(self.replace_sessions(
+                    context,
+                    mount_id,
+                    &predecessor_ids,
+                    hash_seed,
+                )?);
             }
             Action::Mutate(id, change) => {
                 return self

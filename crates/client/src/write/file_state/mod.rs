@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use super::dropped_writes::DroppedWrites;
 use super::leases::FileLeases;
 use super::local_versions::LocalVersions;
+use super::records::WriteRecord;
 use super::refused_stores::RefusedStores;
 use super::{LockRequirement, PendingWrites, WritePosition};
 use stores::{MergeState, Stores};
@@ -65,6 +66,7 @@ pub(super) struct FileState {
     pub(super) merged_version: u64,
     pub(super) dropped_writes: DroppedWrites,
     pub(super) refused_stores: RefusedStores,
+    pub(super) record: WriteRecord,
     charges: charges::Charges,
     /// The sequence number of the first chunk after the latest drop.
     rewrite_sequence: u64,
@@ -206,6 +208,7 @@ impl FileState {
     }
 
     fn record_write(&mut self, position: WritePosition, length_bytes: usize, time: Timestamp) {
+        self.record.add_write(position, length_bytes as u64);
         self.change_time = time;
         match position.get_offset() {
             Some(offset) => self.end_offset = self.end_offset.max(offset + length_bytes as u64),

@@ -146,7 +146,7 @@ impl<Data: AsRef<[u8]>> Chunk<Data> {
 }
 
 impl FileState {
-    pub(super) fn list_ranges(&self) -> impl Iterator<Item = (Range<u64>, Option<&Stores>)> {
+    pub(crate) fn list_ranges(&self) -> impl Iterator<Item = (Range<u64>, Option<&Stores>)> {
         let chunks = (self.chunks.iter()).map(|chunk| (chunk.get_range(), chunk.stores.as_deref()));
         chunks.chain((self.tail.iter()).map(|tail| (tail.get_range(), tail.stores.as_deref())))
     }

@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use shinglefs_protocol::file::{ChangeRange, SetAttributes};
+use shinglefs_protocol::file::{ChangeRange, FileLock, LockMode, SetAttributes, SetLock};
 use shinglefs_protocol::range_lease::{
     ChangedRanges, FindChangedRanges, LeaseMode, ListNewerRanges,
 };
@@ -127,4 +127,34 @@ fn truncation_is_listed_also_for_versions_above_32_bits() {
         (reply.ranges.len(), reply.truncated_size_bytes)
     });
     assert_eq!(actual, [(1, Some(10)), (1, None)]);
+}
+
+#[test]
+fn replacement_moves_the_locks_once_and_refuses_the_old_session() {
+    let mut shard = TestShard::new(ShardId(0));
+    let (inode, old_session) = (shard.create_file("file"), shard.session);
+    let lock = FileLock::for_whole_file(true, 5, LockMode::Exclusive);
+    let set_lock = |shard: &mut TestShard| {
+        let change = Change::SetLock(SetLock { inode, lock });
+        let id = shard.create_request_id();
+        shard.apply(Action::Mutate(id, change))
+    };
+    set_lock(&mut shard).unwrap();
+    let mut replace_sessions = || {
+        let action = Action::ReplaceSessions {
+            mount_id: 2,
+            predecessor_ids: vec![1],
+            hash_seed: 7,
+        };
+        match shard.apply(action) {
+            Ok(Applied::SessionsReplaced { session, ended }) => (session, ended),
+            response => panic!("unexpected response {response:?}"),
+        }
+    };
+    let (session, ended) = replace_sessions();
+    assert_eq!(ended, [old_session]);
+    assert_eq!(replace_sessions(), (session, Vec::new()));
+    let locks = Vec::from_iter(shard.state.list_held_locks(None));
+    assert_eq!(locks, [(inode, (session, lock))]);
+    assert!(set_lock(&mut shard).is_err());
 }

@@ -1,0 +1,162 @@
+//! Continues the open files, locks and write errors of a process that has served the same mount.
+//!
+//! Invariant: no lock of a predecessor is released before its delayed mutations are refused.
+
+pub(crate) mod records;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use shinglefs_protocol::InodeId;
+use shinglefs_protocol::file::Attributes;
+use shinglefs_protocol::segment::Lifetime;
+use shinglefs_session::MAX_MUTATION_DELAY;
+use tokio::time::timeout;
+
+use crate::locks::records::{InheritedLocks, RecordedLocks};
+use crate::write::records::{InheritedWrites, RecordedWrites};
+use crate::{Access, Client, File};
+use records::{InheritedRecords, RecordStore};
+
+const MAX_CONCURRENT_OPEN_COUNT: usize = 256;
+
+/// What a successor needs to continue a [`File`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FileDescription {
+    pub id: u64,
+    /// They serve if the file has been deleted during the takeover.
+    pub attributes: Attributes,
+    is_writable: bool,
+    drop_count: u64,
+    /// Set it if the next write through the handle would repeat bytes of an append.
+    #[serde(skip)]
+    pub is_append_interrupted: bool,
+}
+
+impl File {
+    pub fn describe_handle(&self) -> FileDescription {
+        FileDescription {
+            id: self.id,
+            attributes: self.get_cached_attributes(),
+            is_writable: self.access() == Access::ReadWrite,
+            drop_count: self.buffer.get_initial_drop_count(),
+            is_append_interrupted: false,
+        }
+    }
+}
+
+impl Client {
+    pub fn records(&self) -> &RecordStore {
+        self.state.pipeline.records()
+    }
+
+    /// Waits until each earlier write is committed or dropped. Unlike a flush, it reports no error.
+    pub async fn wait_for_all_commits(&self) {
+        let inodes = self.list_writable_inodes();
+        join_all(inodes.iter().map(|inode| inode.buffer.wait_for_commits())).await;
+    }
+
+    /// Returns a file with writes or stores that the end of this process would lose.
+    pub fn find_uncommitted_file(&self) -> Option<InodeId> {
+        let mut inodes = self.list_writable_inodes().into_iter();
+        let inode =
+            inodes.find(|inode| inode.buffer.get_pending().is_some() || inode.buffer.has_stores());
+        inode.map(|inode| inode.id)
+    }
+
+    /// Replaces the sessions of the mounts `predecessor_ids`, and returns the files of `descriptions`. The
+    /// writes that `records` shows as uncommitted count as dropped.
+    ///
+    /// It must be the first use of this client, and waits for the shards of those files. Also returns a
+    /// handle of each of `directories`.
+    pub async fn take_over(
+        &self,
+        predecessor_ids: &[u64],
+        records: &InheritedRecords,
+        descriptions: &[FileDescription],
+        directories: &[InodeId],
+    ) -> io::Result<(Vec<File>, BTreeMap<InodeId, crate::OpenHandle>)> {
+        let mut writes = InheritedWrites::new(records.list_values::<RecordedWrites>()?);
+        let mut inode_descriptions = BTreeMap::<_, Vec<_>>::new();
+        for description in descriptions {
+            let inode = description.attributes.inode;
+            inode_descriptions
+                .entry(inode)
+                .or_default()
+                .push(description);
+            if description.is_append_interrupted {
+                writes.add_lost_append(inode);
+            }
+        }
+        let files = BTreeSet::from_iter(
+            inode_descriptions
+                .keys()
+                .copied()
+                .chain(writes.list_inodes()),
+        );
+        let inodes = BTreeSet::from_iter(files.iter().chain(directories).copied());
+        let sessions = &self.state.sessions;
+        let (handles, replacements) = sessions.replace_sessions(predecessor_ids, &inodes);
+        let recorded_locks = records.list_values::<RecordedLocks>()?;
+        let locks = InheritedLocks::new(recorded_locks, descriptions);
+
+        let open_inode = |inode| async move { (inode, sessions.open_file(inode).await.ok()) };
+        let pages = stream::iter(files).map(open_inode);
+        let pages: Vec<_> = pages.buffered(MAX_CONCURRENT_OPEN_COUNT).collect().await;
+        let mut files = BTreeMap::new();
+        for (inode, page) in pages {
+            let descriptions = inode_descriptions.remove(&inode).unwrap_or_default();
+            let (attributes, lifetime) = match (page, descriptions.first()) {
+                (Some((_, page)), _) => (page.attributes, page.lifetime),
+                (None, Some(description)) => (description.attributes, Lifetime::default()),
+                (None, None) => continue,
+            };
+            let mut open_files = |descriptions: Vec<&FileDescription>| {
+                for description in descriptions {
+                    let access = match description.is_writable {
+                        true => Access::ReadWrite,
+                        false => Access::ReadOnly,
+                    };
+                    let (inode, _) =
+                        self.register_handle(handles[&inode].clone(), attributes, lifetime, access);
+                    files.insert(description.id, File::new(inode, description.id, access));
+                }
+            };
+            // A drop is a sticky error of the handles that precede it.
+            let (failed, others) = (descriptions.into_iter())
+                .partition(|description| writes.has_drop_after(inode, description.drop_count));
+            open_files(failed);
+            writes.record_drops(&self.state.pipeline, &attributes, lifetime);
+            open_files(others);
+        }
+        let last_id = files.keys().last().copied().unwrap_or(0);
+        self.state
+            .open_inodes
+            .lock()
+            .skip_file_ids(last_id.max(locks.get_last_file_id()));
+
+        if !locks.is_empty() {
+            // While it held an exclusive lock, each mutation of a predecessor had this deadline.
+            let _ = timeout(MAX_MUTATION_DELAY, join_all(replacements.values().cloned())).await;
+        }
+        let shards = BTreeSet::from_iter(inodes.iter().map(|inode| inode.shard()));
+        let adoptions = replacements.into_iter().filter_map(|(shard, replacement)| {
+            let adoption = locks.adopt_locks(self.clone(), shard, replacement);
+            match shards.contains(&shard) {
+                true => Some(adoption),
+                false => {
+                    tokio::spawn(adoption);
+                    None
+                }
+            }
+        });
+        join_all(Vec::from_iter(adoptions)).await;
+        let take_file = |description: &FileDescription| files.remove(&description.id);
+        let files = descriptions.iter().map(take_file).collect::<Option<_>>();
+        let files = files.ok_or_else(|| io::Error::other("two records have one handle"))?;
+        Ok((files, handles))
+    }
+}

@@ -1,0 +1,56 @@
+# A mount outlives its process
+
+## Problem
+
+A mount was one process. When it died, the kernel aborted the connection, and each descriptor, working directory and bind mount gave `ENOTCONN` for good. An upgrade did the same, so it stopped every job.
+
+## Design
+
+A *supervisor* mounts the filesystem, keeps `/dev/fuse`, and starts a *worker* that serves it. There is one way to change the worker: the old one ends, and the new one takes over from *records* in a `memfd`.
+An upgrade differs from a crash only in that the old worker first brings itself into a state in which its death loses nothing.
+
+### Records
+
+A record is a MessagePack value and three counters in shared memory. A write sets a counter, and makes no system call.
+
+| Record | Written | Why the kernel or an application depends on it |
+|---|---|---|
+| Node; directory | At the first lookup; the counter at each lookup and forget | Node ids, aliases and lookup counts |
+| File handle; directory handle | At the open | Handle ids, their flags and sticky errors |
+| Uncommitted writes of a file | Counters before each reply to a write, and after each commit | They become dropped writes |
+| Locks of a file; holders of an exclusive lock | At each change | A lock is released with its handle, and a lost one fences its holders |
+
+A successor reads the old file, writes its own, and passes that to the supervisor before it reads a request. So the format can change, and a crash during the takeover leaves the old file intact.
+
+What the kernel has cached is not recorded. The successor assumes the worst: any page is cached, outdated and padded, and the size is anything. The mount already had that state after another mount's truncation.
+
+### Sessions
+
+Each worker has a new mount id. Its first request to a shard is `ReplaceSessions`: one command opens a session, moves the predecessors' locks to it, and ends their sessions.
+That fences the dead worker's requests that are still on their way, and frees its range leases and credit. The reply lists the locks, and the worker releases those that it has no record of.
+A record is a lower bound: it is written after an acquisition and before a release.
+
+### Requests
+
+Each worker reads from its own clone of the device, which the supervisor holds too. After its death, `FUSE_NOTIFY_RESEND` returns its unanswered requests to the queue, with a flag.
+After a crash, a flagged mutation fails with `EIO`, and any other request is executed. Without that notification, closing the clone fails them all with `ECONNABORTED`.
+
+### The drain
+
+1. New mutations and writes wait, and those in progress end. The further parts of an append pass.
+2. Fills of mappable files wait, and the other pages of those files are dropped. No page then has a store, and none can get one.
+3. The buffers are committed.
+4. All other requests wait. The worker tells the supervisor that it has begun none of the waiting mutations, and exits.
+
+A request in progress can need a kernel lock that a waiting one holds. So the first two steps have a timeout, after which the waiting requests run and the drain starts again.
+
+## Options that were rejected
+
+| Option | Why not |
+|---|---|
+| The supervisor relays each request | Two more copies and context switches for each |
+| The successor continues the old sessions | Sequence numbers, lease cursors and credit balances would have to be recorded, and delayed messages of the dead worker would still count |
+| Request ids derived from the kernel's, so that a resent mutation returns its recorded result | One request can be several mutations, on several shards, with retries that depend on what it has read. An error is allowed, and is what an expired session already gives |
+| A record of each mutation in progress | It costs each write an allocation. One flag, whether the predecessor has drained, says enough |
+| No records of nodes; unknown ids are adopted on use | A lookup cannot tell whether the kernel holds the inode with old pages |
+| Write buffers in shared memory | A worker that has panicked may have corrupted them, and the OOM killer would free nothing |

@@ -55,6 +55,11 @@ A waiting writer makes its shard clean any amount of garbage at every fill level
 
 Twelve shards on 31 segments thus still store little more than half of the capacity, and `df` says so beforehand.
 
+## Garbage that became a tail
+
+`less_than_a_segment_of_garbage_…` failed for 5 of 16 seeds. The cleaner had turned the garbage into the tail of its last survivor segment. Nothing was writable or reclaimable after that, so 5 s later
+the cluster was exhausted and refused credit, while the writer got one stripe of that tail every 3 s. A shard now grants credit for its own tails on an exhausted cluster too, and lends them before it takes the rebuilds' reserve.
+
 ## Tests
 
 `empty_open_segments_are_freed_for_a_writer_of_another_shard`, `less_than_a_segment_of_garbage_is_reclaimed_while_much_space_is_available`, and the scenario `K274_empty_open_segments_cause_enospc`.

@@ -179,8 +179,13 @@ impl Allocator {
                 .follow_tables(tables, is_reserved, &mut self.context);
             pool.dispatch_requests(&mut self.context);
         }
+        let lenders = Vec::from_iter((0..pools.len()).filter(|&index| {
+            let mut segments = pools[index].list_lendable_segments(tables, &self.context);
+            segments.next().is_some()
+        }));
         for index in 0..pools.len() {
-            for lender_index in 0..pools.len() {
+            pools[index].has_lender = lenders.iter().any(|&lender| lender != index);
+            for &lender_index in &lenders {
                 if let Ok([pool, lender]) = pools.get_disjoint_mut([index, lender_index]) {
                     pool.borrow_stripes(lender, tables, &self.context);
                 }

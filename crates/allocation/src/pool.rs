@@ -14,7 +14,7 @@ use shinglefs_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::open_segment::{Condition, Phase};
+use crate::open_segment::{Condition, OpenSegment, Phase};
 use crate::pacing::compute_delay;
 use crate::placement::{PlacementRequest, Purpose};
 use crate::reservations::Reservations;
@@ -90,6 +90,8 @@ pub(crate) struct Pool {
     refusal: Option<String>,
     /// Whether no healthy segment has space or can be opened.
     lacks_healthy_segment: bool,
+    /// Whether another stream has a tail to lend.
+    pub has_lender: bool,
 }
 
 impl Pool {
@@ -102,6 +104,7 @@ impl Pool {
             waiters: VecDeque::new(),
             refusal: None,
             lacks_healthy_segment: false,
+            has_lender: false,
         }
     }
 
@@ -197,8 +200,7 @@ impl Pool {
         tables: &impl ShardTables,
         context: &Context,
     ) {
-        if !self.lacks_healthy_segment || !self.is_foreground() || lender.stream == Stream::Staging
-        {
+        if !self.lacks_healthy_segment || !self.is_foreground() {
             return;
         }
         while let Some(waiter) = self.waiters.front()
@@ -214,32 +216,38 @@ impl Pool {
         }
     }
 
+    /// Lists the segments whose tails the mounts of other streams may use.
+    pub fn list_lendable_segments(
+        &self,
+        tables: &impl ShardTables,
+        context: &Context,
+    ) -> impl Iterator<Item = &OpenSegment> {
+        let supply = self.segments.get_supply(Condition::Healthy, context);
+        let stripe_bytes = context.placer.map.parameters.max_stripe_payload_bytes() as u64;
+        let is_reserved = !self.reservations.is_empty()
+            && supply.writable_bytes < self.reservations.sum_bytes() + stripe_bytes;
+        let can_lend = !is_reserved && self.stream != Stream::Staging;
+        // Until a copy has committed, its destination may be the cleaner's reserve (I13).
+        let has_commit =
+            |id| (tables.find_open_segment(id)).is_some_and(|row| row.committed_block_count > 0);
+        self.segments.iter().filter(move |segment| {
+            can_lend
+                && (segment.phase, segment.condition) == (Phase::Writable, Condition::Healthy)
+                && (self.is_foreground() || has_commit(segment.layout.id))
+        })
+    }
+
     fn lend_stripe(
         &mut self,
         request: &GrantStripe,
         tables: &impl ShardTables,
         context: &Context,
     ) -> Option<GrantedStripe> {
-        let parameters = context.placer.map.parameters;
-        let writable_bytes = self
-            .segments
-            .get_supply(Condition::Healthy, context)
-            .writable_bytes;
-        let required_bytes =
-            self.reservations.sum_bytes() + parameters.max_stripe_payload_bytes() as u64;
-        if !self.reservations.is_empty() && writable_bytes < required_bytes {
-            return None;
-        }
-        let max_backlog = compute_backlog_cell_count(context) * parameters.max_cell_block_count();
-        // Until a copy has committed, its destination may be the cleaner's reserve (I13).
-        let has_commit =
-            |id| (tables.find_open_segment(id)).is_some_and(|row| row.committed_block_count > 0);
-        let segment = self.segments.iter().find(|segment| {
-            (segment.phase, segment.condition) == (Phase::Writable, Condition::Healthy)
-                && segment.get_backlog() < max_backlog
-                && (self.is_foreground() || has_commit(segment.layout.id))
-        });
-        let id = segment?.layout.id;
+        let cell_block_count = context.placer.map.parameters.max_cell_block_count();
+        let max_backlog = compute_backlog_cell_count(context) * cell_block_count;
+        let id = (self.list_lendable_segments(tables, context))
+            .find(|segment| segment.get_backlog() < max_backlog)
+            .map(|segment| segment.layout.id)?;
         self.segments.grant_segment_stripe(id, request, context)
     }
 
@@ -264,8 +272,15 @@ impl Pool {
             .open_for_space(Purpose::Space, waiting_row_count > 0, context)
             .is_err()
         {
+            // On an exhausted cluster, the last resort takes the zones that are reserved for rebuilds.
+            let awaits_lender =
+                self.has_lender && self.is_foreground() && context.placer.usage.is_exhausted;
             self.refusal = self
-                .open_for_space(Purpose::LastResort, has_first_copy, context)
+                .open_for_space(
+                    Purpose::LastResort,
+                    has_first_copy && !awaits_lender,
+                    context,
+                )
                 .err();
             return Condition::Impaired;
         }

@@ -258,7 +258,7 @@ impl Auditor {
             let status = self.get_status().await;
             healthy_count += 1;
             let problem = if !self.is_repaired(&status) {
-                Some(format!("{:?}", status.problems))
+                Some(format!("{:?}, {:?}", status.problems, status.usage))
             } else if healthy_count == 1
                 && let Some(damage) = self.find_damaged_column().await
             {

@@ -186,7 +186,7 @@ fn churn_continues_on_small_drives_at_85_percent_with_a_node_down() {
 }
 
 /// Returns a cluster of 29 segments in which the shards 1 to 6 each have an open one with a small file.
-fn start_cluster_with_open_segments(are_files_removed: bool) -> Cluster {
+fn start_cluster_with_open_segments(seed: u64, are_files_removed: bool) -> Cluster {
     let mut options = ClusterOptions {
         node_count: 10,
         shard_count: 7,
@@ -198,7 +198,7 @@ fn start_cluster_with_open_segments(are_files_removed: bool) -> Cluster {
         zone_size_bytes: 128 << 10,
         max_open_zone_count: 128,
     };
-    let mut cluster = Cluster::start(get_seed(), options);
+    let mut cluster = Cluster::start(seed, options);
     cluster.run_on_client(0, async move |client| {
         let mut paths = Vec::new();
         for shard in 1..7 {
@@ -219,7 +219,7 @@ fn start_cluster_with_open_segments(are_files_removed: bool) -> Cluster {
 
 #[test]
 fn empty_open_segments_are_freed_for_a_writer_of_another_shard() {
-    let mut cluster = start_cluster_with_open_segments(true);
+    let mut cluster = start_cluster_with_open_segments(get_seed(), true);
     let lengths = fill_cluster(&mut cluster);
     let usage = cluster.run_on_admin(async |auditor| auditor.get_status().await.usage);
     assert!(
@@ -233,20 +233,22 @@ fn empty_open_segments_are_freed_for_a_writer_of_another_shard() {
 
 #[test]
 fn less_than_a_segment_of_garbage_is_reclaimed_while_much_space_is_available() {
-    let mut cluster = start_cluster_with_open_segments(false);
-    let mut lengths = fill_cluster(&mut cluster);
-    // Two thirds of a segment in all.
-    let interval = lengths.len().div_ceil(10);
-    remove_files(&mut cluster, &mut lengths, interval);
-    let new_lengths = [1, 2, 3, 4, 5, 6].map(|index| STRIPE_BYTES - index);
-    write_files(&mut cluster, &new_lengths);
-    lengths.extend(new_lengths);
-    verify_files(&mut cluster, &lengths);
+    for seed in [0, 1, 3] {
+        let mut cluster = start_cluster_with_open_segments(get_seed() + seed, false);
+        let mut lengths = fill_cluster(&mut cluster);
+        // Two thirds of a segment in all.
+        let interval = lengths.len().div_ceil(10);
+        remove_files(&mut cluster, &mut lengths, interval);
+        let new_lengths = [1, 2, 3, 4, 5, 6].map(|index| STRIPE_BYTES - index);
+        write_files(&mut cluster, &new_lengths);
+        lengths.extend(new_lengths);
+        verify_files(&mut cluster, &lengths);
+    }
 }
 
 #[test]
 fn available_bytes_exclude_the_segments_of_idle_shards() {
-    let mut cluster = start_cluster_with_open_segments(false);
+    let mut cluster = start_cluster_with_open_segments(get_seed(), false);
     let usage = cluster.run_on_admin(async |auditor| auditor.get_status().await.usage);
     let written_bytes = fill_cluster(&mut cluster).iter().sum::<usize>() as u64;
     let segment_bytes = 31 * STRIPE_BYTES as u64;

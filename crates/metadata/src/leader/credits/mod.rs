@@ -102,7 +102,7 @@ impl ShardLeader {
         self.group.read(|state| {
             let report = state.get_report();
             let mut space = SpaceShare::from_usage(&usage, &map, &report);
-            space.add_open_segments(state.list_open_segments().map(AsRef::as_ref), &map);
+            space.add_open_segments(state.list_open_segments().map(AsRef::as_ref), &usage, &map);
             if report.memory_bytes >= cap_bytes.saturating_add(cap_bytes / HEADROOM_DIVISOR) {
                 space = SpaceShare {
                     available_bytes: Some(0),

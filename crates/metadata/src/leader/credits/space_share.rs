@@ -69,25 +69,37 @@ impl SpaceShare {
         }
     }
 
-    /// Adds the unwritten rest of the shard's open segments, which no other shard can use.
+    /// Adds the unwritten rest of the shard's open segments, which no other shard can use. That includes the
+    /// tails into which the cleaner has turned the last garbage, although `usage` is then exhausted.
     pub fn add_open_segments<'a>(
         &mut self,
         segments: impl Iterator<Item = &'a Segment>,
+        usage: &ClusterUsage,
         map: &ClusterMap,
     ) {
-        let available_bytes = self.available_bytes.unwrap_or(0);
-        if self.deliverable_bytes >= available_bytes.min(self.segment_bytes) {
+        let mut available_bytes = self.available_bytes.unwrap_or(0);
+        if self.deliverable_bytes >= available_bytes.min(self.segment_bytes) && !usage.is_exhausted
+        {
             return;
         }
         let block_count = map.parameters.column_block_count();
         let unwritten_bytes: u64 = segments
-            .filter(|segment| matches!(segment.stream, Stream::Bulk(_) | Stream::Packed(_)))
+            .filter(|segment| match segment.stream {
+                Stream::Bulk(_) | Stream::Packed(_) => true,
+                // Until a copy has committed, its destination may be the cleaner's reserve (I13).
+                Stream::Survivor(_) => segment.committed_block_count > 0,
+                Stream::Staging => false,
+            })
             .map(|segment| {
                 u64::from(block_count.saturating_sub(segment.committed_block_count))
                     * u64::from(segment.layout.data_column_count())
                     * BLOCK_PAYLOAD_BYTES as u64
             })
             .sum();
+        if usage.is_exhausted {
+            available_bytes = unwritten_bytes.min(usage.available_bytes());
+            self.available_bytes = Some(available_bytes);
+        }
         for bytes in [
             &mut self.deliverable_bytes,
             &mut self.unclaimed_bytes,

@@ -3,13 +3,14 @@
 //! Invariant: a complete copy is deleted only after a more recent one is complete on the same node,
 //! or on every node that should hold one.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_cluster::list_groups;
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth};
 use shinglefs_protocol::{DriveId, GroupId, NodeId, Result, codec};
+use tokio::time::{Instant, sleep_until};
 use twox_hash::XxHash3_64;
 
 use crate::archive::{ArchiveHeader, ArchiveReader};
@@ -22,13 +23,22 @@ use crate::retry::is_damage;
 pub const DEFAULT_COPY_PERIOD: Duration = Duration::from_secs(3600);
 /// One more than the failures that the cluster tolerates.
 const HOLDER_COUNT: usize = 3;
-const HAND_OVER_RETRY_DELAY: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_secs(60);
+/// Until the shards have listed a restarted node's zones, a scan for copies costs a seek for each. All but
+/// the first holder of a new group wait as long, so that their copies have its first files.
+const START_DELAY: Duration = Duration::from_secs(600);
+/// A copy is replaced up to this fraction of the period early, so that the nodes' copies drift apart.
+const MAX_JITTER_RATIO: f64 = 0.25;
+
+fn list_candidates(map: &ClusterMap) -> BTreeSet<NodeId> {
+    let drives = (map.drives.iter())
+        .filter(|(drive, _)| map.get_drive_health(**drive) == DriveHealth::Healthy);
+    drives.map(|(_, info)| info.node).collect()
+}
 
 /// Uses rendezvous hashing, so that every node computes the same result. Voters come last.
 fn list_holders(map: &ClusterMap, group: GroupId) -> Vec<NodeId> {
-    let drives = (map.drives.iter())
-        .filter(|(drive, _)| map.get_drive_health(**drive) == DriveHealth::Healthy);
-    let mut nodes = Vec::from_iter(BTreeSet::from_iter(drives.map(|(_, info)| info.node)));
+    let mut nodes = Vec::from_iter(list_candidates(map));
     nodes.sort_by_cached_key(|node| {
         (
             map.get_voters(group).contains(node),
@@ -41,27 +51,84 @@ fn list_holders(map: &ClusterMap, group: GroupId) -> Vec<NodeId> {
 
 pub(crate) struct CopyKeeper {
     node: NodeId,
+    period: Duration,
     pub store: CopyStore,
     /// Keeps a copy that is being written from being deleted as incomplete.
     refresh_lock: tokio::sync::Mutex<()>,
 }
 
 impl CopyKeeper {
-    pub fn new(node: NodeId, store: CopyStore) -> Self {
+    pub fn new(node: NodeId, period: Duration, store: CopyStore) -> Self {
         Self {
             node,
+            period,
             store,
             refresh_lock: tokio::sync::Mutex::default(),
         }
     }
 
-    /// Never returns.
-    pub async fn refresh_periodically(&self, period: Duration) {
+    fn draw_delay(&self, max_delay: Duration) -> Duration {
+        let fraction = self.store.cluster.environment().generate_u64() as f64 / u64::MAX as f64;
+        max_delay.mul_f64(1.0 - MAX_JITTER_RATIO * fraction)
+    }
+
+    /// Copies a group when it is new, and then once in each period. Never returns.
+    pub async fn refresh_periodically(&self, mut is_restarted: bool) {
+        let mut maps = self.store.cluster.watch_map();
+        let mut due_times = BTreeMap::<GroupId, Instant>::new();
         loop {
-            tokio::time::sleep(period).await;
-            // It has logged each failure.
-            drop(self.refresh_copies().await);
+            let map = maps.borrow_and_update().clone();
+            // The holders are undefined until the node's drives have joined.
+            if !map.shards.is_empty() && list_candidates(&map).contains(&self.node) {
+                let are_groups_new = !std::mem::take(&mut is_restarted);
+                for group in list_groups(&map) {
+                    due_times.entry(group).or_insert_with(|| {
+                        match are_groups_new && list_holders(&map, group)[0] == self.node {
+                            true => Instant::now(),
+                            false => Instant::now() + self.draw_delay(self.period.min(START_DELAY)),
+                        }
+                    });
+                }
+            }
+            let next = due_times.iter_mut().min_by_key(|(_, time)| **time);
+            let Some((&group, due_time)) = next else {
+                drop(maps.changed().await);
+                continue;
+            };
+            tokio::select! {
+                biased;
+                () = sleep_until(*due_time) => {}
+                _ = maps.changed() => continue,
+            }
+            let delay = self.refresh_if_due(group).await.unwrap_or_else(|error| {
+                tracing::warn!(%group, %error, "cannot copy the metadata");
+                self.period.min(RETRY_DELAY)
+            });
+            *due_time = Instant::now() + self.draw_delay(delay);
         }
+    }
+
+    /// Returns the time until the next copy is due. The age of a stored copy counts, also after a restart.
+    async fn refresh_if_due(&self, group: GroupId) -> Result<Duration> {
+        let _guard = self.refresh_lock.lock().await;
+        let map = self.store.cluster.get_map();
+        let (copies, scan) = self.store.scan_drives().await?;
+        let headers = scan.copies.iter().filter(|header| header.group == group);
+        let copy_time = headers.max().map(|header| SystemTime::from(header.time));
+        if list_holders(&map, group).contains(&self.node) {
+            let now = self.store.cluster.environment().get_wall_time();
+            if let Some(age) = copy_time.and_then(|time| now.duration_since(time).ok())
+                && age < self.period / 2
+            {
+                return Ok(self.period - age);
+            }
+            let result = self.copy_group(group).await;
+            // A failure leaves an incomplete copy.
+            result.and(self.delete_superseded_copies(&map).await)?;
+        } else if copy_time.is_some() || copies.len() > scan.copies.len() {
+            self.delete_superseded_copies(&map).await?;
+        }
+        Ok(self.period)
     }
 
     /// Has other drives take over the node's copies whenever one of its drives starts to drain.
@@ -74,7 +141,7 @@ impl CopyKeeper {
                 && let Err(error) = self.hand_over_copies().await
             {
                 tracing::warn!(%error, "cannot move the metadata copies off a draining drive");
-                tokio::time::sleep(HAND_OVER_RETRY_DELAY).await;
+                tokio::time::sleep(RETRY_DELAY).await;
                 maps.mark_changed();
             } else {
                 handled_drives = drives;
@@ -170,7 +237,9 @@ impl CopyKeeper {
     }
 
     async fn copy_group(&self, group: GroupId) -> Result<()> {
-        let mut frames = download_from_leader(&self.store.cluster, group).await?;
+        // Every holder has replaced its copy within that time, even if it has once failed.
+        let retention = Some(2 * self.period);
+        let mut frames = download_from_leader(&self.store.cluster, group, retention).await?;
         let first_frame = stream::iter(frames.try_next().await?.map(Ok));
         let (header, _) = ArchiveReader::open(first_frame.clone().boxed()).await?;
         self.store

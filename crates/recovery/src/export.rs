@@ -4,9 +4,11 @@ use std::fs::{DirBuilder, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_cluster::{ClusterClient, list_groups};
+use shinglefs_protocol::trash::PinSegments;
 use shinglefs_protocol::{Address, Error, GroupId, Result};
 use shinglefs_rpc::RpcClient;
 
@@ -33,13 +35,28 @@ pub(crate) fn download_archive(
     stream::try_unfold(cursor, read_next).boxed()
 }
 
-/// Returns one buffer for each frame.
+/// Returns one buffer for each frame. See [`PinSegments`] for `retention`.
 pub(crate) async fn download_from_leader(
     cluster: &ClusterClient,
     group: GroupId,
+    retention: Option<Duration>,
 ) -> Result<ByteStream> {
+    // A shard whose log is full needs its copy most.
+    let pin_segments = async || {
+        if let GroupId::Shard(shard) = group
+            && let request = (PinSegments { shard, retention })
+            && let Err(error) = cluster
+                .call_shard_with_timeout(&request, CALL_TIMEOUT)
+                .await
+        {
+            tracing::warn!(%group, %error, "cannot pin the segments of a copy");
+        }
+    };
+    pin_segments().await;
     let request = OpenExport::Leader(group);
     let response = (cluster.call_group_with_timeout(group, &request, CALL_TIMEOUT)).await?;
+    // For the segments that were opened between the first pin and the export.
+    pin_segments().await;
     Ok(download_archive(cluster.rpc(), response))
 }
 
@@ -94,7 +111,7 @@ pub async fn export_metadata(cluster: &ClusterClient, directory: &Path) -> Resul
         let Some(group) = find_group(cluster, index).await? else {
             break;
         };
-        let mut archive = download_from_leader(cluster, group).await?;
+        let mut archive = download_from_leader(cluster, group, None).await?;
         let path = directory.join(group.to_string().replace(' ', "-"));
         let mut file = File::create_new(&path).map_err(convert_file_error(&path))?;
         while let Some(bytes) = archive.try_next().await? {

@@ -47,7 +47,13 @@ impl RecoveryService {
         copy_period: Duration,
     ) -> Arc<Self> {
         let environment = cluster.environment().clone();
-        let copies = Arc::new(CopyKeeper::new(config.node, CopyStore { storage, cluster }));
+        let is_restarted =
+            host.get_node_record().filesystem.is_some() || !host.list_statuses().is_empty();
+        let copies = Arc::new(CopyKeeper::new(
+            config.node,
+            copy_period,
+            CopyStore { storage, cluster },
+        ));
         Arc::new(Self {
             config,
             host,
@@ -58,7 +64,7 @@ impl RecoveryService {
             environment,
             _copy_task: AbortOnDropHandle::new(tokio::spawn(async move {
                 futures::join!(
-                    copies.refresh_periodically(copy_period),
+                    copies.refresh_periodically(is_restarted),
                     copies.follow_drains()
                 );
             })),

@@ -231,7 +231,11 @@ fn find_recorded_dependency(
     drive: DriveId,
 ) -> Option<DriveDependency> {
     let restorable_segments = LazyCell::new(|| list_restorable_segments(state, rule, drive));
-    state.list_drive_segments(drive).find_map(|segment| {
+    // The copies of the metadata are replaced within a period, so no drain waits for their segments.
+    let pins = &state.trash().pins;
+    let mut segments =
+        (state.list_drive_segments(drive)).filter(|segment| !pins.is_retained(segment.layout.id));
+    segments.find_map(|segment| {
         rule.find_dependency(segment, drive).filter(|dependency| {
             !matches!(dependency, DriveDependency::LastColumn(_))
                 || !rule.is_destroyed_trash(segment)

@@ -177,6 +177,16 @@ impl ShardLeader {
             self.trash_limits.purge_time_ns.fetch_max(time_ns, Relaxed);
             tokio::time::sleep(GARBAGE_INTERVAL).await;
         }
-        Ok(())
+        // `status` counts the pinned segments as trash, and they may hold deleted data too.
+        let segments = self.group.read(|state| {
+            let trash = state.trash();
+            Vec::from_iter(
+                (trash.list_retained_segments()).filter(|&id| trash.pins.is_retained(id)),
+            )
+        });
+        match segments.is_empty() {
+            true => Ok(()),
+            false => self.release_segments(segments).await,
+        }
     }
 }

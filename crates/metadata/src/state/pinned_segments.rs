@@ -51,7 +51,7 @@ impl PinnedSegments {
         }
     }
 
-    pub(super) fn is_retained(&self, segment: SegmentId) -> bool {
+    pub fn is_retained(&self, segment: SegmentId) -> bool {
         (self.move_times_ns.get(&segment))
             .is_some_and(|&time_ns| self.retained_segments.contains(&(time_ns, segment)))
     }

@@ -302,6 +302,19 @@ fn loss_is_final_once_the_drives_that_could_restore_it_are_removed() {
         assert_eq!(cluster.observer.get_event_count("MarkExtentsLost"), 0);
         remove_node(&mut cluster, location);
     }
+    // The drains have replaced the copies of the metadata, which pin the segment.
+    while (list_live_segments(&mut cluster).iter())
+        .any(|segment| segment.layout.columns.contains(&columns[3]))
+    {
+        assert!(
+            cluster.observer.get_time_ms() < 300_000,
+            "the segment is not cleaned"
+        );
+        cluster.run_for(Duration::from_millis(500));
+    }
+    cluster.run_on_admin(async |auditor| {
+        (shinglefs_maintenance::purge_trash(&auditor.cluster).await).unwrap()
+    });
     wait_until_replaced(&mut cluster, &columns);
     assert!(cluster.observer.get_event_count("MarkExtentsLost") > 0);
     let ranges = assert_loss(&mut cluster, 3);

@@ -6,7 +6,7 @@ use shinglefs_maintenance::{FsckReport, list_segments, purge_trash, repair_names
 use shinglefs_protocol::cluster::{AdminAction, ChangeCluster};
 use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
 use shinglefs_protocol::{
-    AllocationId, DriveId, Error, FileError, GroupId, InodeId, Result, ShardId, ZoneId,
+    AllocationId, DriveId, Error, FileError, GroupId, InodeId, Result, SegmentId, ShardId, ZoneId,
 };
 use shinglefs_recovery::{
     GroupPlan, RecoveryOptions, Source, Survey, check_accepted_loss, export_metadata,
@@ -86,6 +86,17 @@ pub fn export_groups(cluster: &mut Cluster, parent: &tempfile::TempDir) -> Recov
     RecoveryOptions {
         export_directory,
         ..RecoveryOptions::default()
+    }
+}
+
+/// Damages every zone of the first `max_count` nodes that have a copy of `group`.
+fn damage_copies(cluster: &mut Cluster, group: GroupId, max_count: usize) {
+    let copies = collect_survey(cluster).list_copies(group);
+    for (node, _) in copies.into_iter().take(max_count) {
+        let drive = &cluster.hosts[node.0 as usize].drives[1];
+        for zone in 1..cluster.options.data_geometry.zone_count {
+            drive.damage_written_block(ZoneId(zone), 2, Some(9));
+        }
     }
 }
 
@@ -215,6 +226,66 @@ fn periodic_copies_recover_a_shard_the_map_or_every_group() {
 }
 
 #[test]
+fn new_cluster_has_a_copy_of_each_group_at_once() {
+    let mut cluster = Cluster::start(1, ClusterOptions::default());
+    cluster.run_for(Duration::from_secs(3));
+    let survey = collect_survey(&mut cluster);
+    assert_eq!(survey.list_groups().len(), 3);
+    for group in survey.list_groups() {
+        assert!(!survey.list_copies(group).is_empty(), "{group}");
+    }
+}
+
+/// Returns the export of a file that the cleaner has since moved, and the segment that it refers to.
+fn export_staged_file(
+    cluster: &mut Cluster,
+    parent: &tempfile::TempDir,
+) -> (RecoveryOptions, SegmentId) {
+    write_files(cluster, &[1000]);
+    let options = export_groups(cluster, parent);
+    let staged_id = list_live_segments(cluster)[0].layout.id;
+    cluster.run_for(Duration::from_secs(90));
+    assert_ne!(list_live_segments(cluster)[0].layout.id, staged_id);
+    (options, staged_id)
+}
+
+#[test]
+fn recovery_returns_a_staged_file_that_the_cleaner_has_moved() {
+    let (mut cluster, parent) = (
+        Cluster::start(2, ClusterOptions::default()),
+        tempfile::tempdir().unwrap(),
+    );
+    let (options, _) = export_staged_file(&mut cluster, &parent);
+    let voters = list_voters(&mut cluster, ROOT_GROUP);
+    destroy_metadata_drives(&mut cluster, &voters);
+    let plan = recover_group(&mut cluster, ROOT_GROUP, options);
+    assert!(matches!(plan.source, Source::File(..)), "{plan:?}");
+    cluster.run_for(Duration::from_secs(5));
+    verify_files(&mut cluster, &[1000]);
+    assert!(check_filesystem(&mut cluster).is_clean());
+}
+
+#[test]
+fn pinned_segment_is_freed_after_the_copies_are_replaced() {
+    let options = ClusterOptions {
+        adjust_node_options: |options| options.metadata_copy_period = COPY_PERIOD,
+        ..ClusterOptions::default()
+    };
+    let (mut cluster, parent) = (Cluster::start(3, options), tempfile::tempdir().unwrap());
+    let (_, staged_id) = export_staged_file(&mut cluster, &parent);
+    for expected in [true, false] {
+        let segments = cluster.run_on_admin(async |auditor| auditor.audit_segments().await);
+        assert_eq!(
+            segments
+                .iter()
+                .any(|segment| segment.layout.id == staged_id),
+            expected
+        );
+        cluster.run_for(3 * COPY_PERIOD * u32::from(expected));
+    }
+}
+
+#[test]
 fn each_group_keeps_three_copies_off_its_voters_and_a_damaged_one_is_skipped() {
     let mut cluster = start_cluster(4);
     cluster.run_for(2 * COPY_PERIOD + Duration::from_secs(5));
@@ -225,11 +296,7 @@ fn each_group_keeps_three_copies_off_its_voters_and_a_damaged_one_is_skipped() {
         holders.len() == 3 && !holders.iter().any(|node| voters.contains(node)),
         "{copies:?}"
     );
-    for &node in &holders[..2] {
-        for zone in 1..cluster.options.data_geometry.zone_count - 1 {
-            cluster.hosts[node].drives[1].damage_written_block(ZoneId(zone), 2, Some(9));
-        }
-    }
+    damage_copies(&mut cluster, ROOT_GROUP, 2);
     destroy_metadata_drives(&mut cluster, &voters);
     let plan = recover_group(&mut cluster, ROOT_GROUP, RecoveryOptions::default());
     assert_eq!(plan.source, Source::Copy(copies[2].0, copies[2].1));
@@ -375,6 +442,7 @@ fn shards_agree_again_after_one_has_lost_changes_that_span_both() {
         let voters = list_voters(&mut cluster, group);
         destroy_metadata_drives(&mut cluster, &voters);
         if !has_export {
+            damage_copies(&mut cluster, group, usize::MAX);
             options.export_directory = None;
             assert!(recover_groups(&mut cluster, options.clone()).is_err());
             options.is_empty_shard_allowed = true;

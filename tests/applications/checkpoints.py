@@ -5,8 +5,10 @@ import json
 import safetensors.torch
 import torch
 import torch.distributed.checkpoint
+from torch.distributed.checkpoint import FileSystemWriter
 
 from context import Context
+from shinglefs.torch import CheckpointWriter
 
 RANK_COUNT = 4
 
@@ -46,7 +48,7 @@ def run_safetensors(context: Context) -> None:
         assert_same_tensors(actual, expected)
 
 
-def run_rank(rank: int, context: Context) -> None:
+def run_rank(rank: int, context: Context, writer_type: type[FileSystemWriter]) -> None:
     """Saves this rank's tensors, then loads the next rank's, which the other mount wrote."""
     torch.distributed.init_process_group(
         "gloo", f"file://{context.local_directory}/rendezvous", rank=rank, world_size=RANK_COUNT
@@ -57,7 +59,7 @@ def run_rank(rank: int, context: Context) -> None:
     actual = {name: torch.zeros_like(tensor) for name, tensor in expected.items()}
     torch.distributed.barrier()
     with context.time_phase("save"):
-        torch.distributed.checkpoint.save(saved, checkpoint_id=directory)
+        torch.distributed.checkpoint.save(saved, storage_writer=writer_type(directory))
     with context.time_phase("load"):
         torch.distributed.checkpoint.load(actual, checkpoint_id=directory)
         torch.distributed.barrier()
@@ -67,6 +69,12 @@ def run_rank(rank: int, context: Context) -> None:
     torch.distributed.destroy_process_group()
 
 
-def run_distributed_checkpoint(context: Context) -> None:
-    torch.multiprocessing.spawn(run_rank, (context,), nprocs=RANK_COUNT)
+def run_distributed_checkpoint(
+    context: Context, writer_type: type[FileSystemWriter] = FileSystemWriter
+) -> None:
+    torch.multiprocessing.spawn(run_rank, (context, writer_type), nprocs=RANK_COUNT)
     context.seconds_by_phase = json.loads((context.local_directory / "seconds").read_text())
+
+
+def run_checkpoint_writer(context: Context) -> None:
+    run_distributed_checkpoint(context, CheckpointWriter)

@@ -17,6 +17,7 @@ from context import Context
 PROGRAMS: dict[str, Callable[[Context], None]] = {
     "torch-save": checkpoints.run_torch_save,
     "torch-distributed": checkpoints.run_distributed_checkpoint,
+    "torch-writer": checkpoints.run_checkpoint_writer,
     "safetensors": checkpoints.run_safetensors,
     "webdataset": data_loading.run_webdataset,
     "datasets": data_loading.run_datasets,

@@ -3,11 +3,13 @@
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, symlink};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{OFlags, XattrFlags, fsetxattr};
+use shinglefs_protocol::file::LINK_XATTR;
 
 use crate::content::{FileSpec, TRANSFER_SIZE_BYTES, WORD_BYTES, mix_bits};
 use crate::shape::{Publication, Rank, Workload};
@@ -82,7 +84,7 @@ impl Checkpoint {
                 },
                 offset_bytes,
                 file_size_bytes,
-                is_shared,
+                publication: job.publication,
             }
         };
         (0..file_count).map(create_part).collect()
@@ -114,7 +116,12 @@ impl Checkpoint {
     }
 
     pub fn needs_publication(&self) -> bool {
-        (self.workload.jobs.iter()).any(|job| job.publication != Publication::RankFiles)
+        (self.workload.jobs.iter()).any(|job| {
+            matches!(
+                job.publication,
+                Publication::Directory | Publication::SharedFile
+            )
+        })
     }
 
     /// Makes the renames that follow the last rank's save.
@@ -122,7 +129,7 @@ impl Checkpoint {
         for (index, job) in self.workload.jobs.iter().enumerate() {
             let directory = self.get_directory(root, index);
             match job.publication {
-                Publication::RankFiles => {}
+                Publication::RankFiles | Publication::UnnamedFiles => {}
                 Publication::SharedFile => rename_temporary(&directory.join(SHARED_FILE_NAME))?,
                 Publication::Directory => {
                     rename_temporary(&directory)?;
@@ -139,7 +146,10 @@ impl Checkpoint {
     /// Deletes the files of rank `id`. A shared file belongs to rank 0.
     pub fn delete_files(&self, root: &Path, id: RankId) -> Result<()> {
         let parts = self.list_parts(&self.get_directory(root, id.job), id);
-        (parts.iter().filter(|part| !part.is_shared || id.index == 0)).try_for_each(|part| {
+        (parts
+            .iter()
+            .filter(|part| !part.is_shared() || id.index == 0))
+        .try_for_each(|part| {
             let path = &part.spec.path;
             fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))
         })
@@ -155,7 +165,7 @@ pub struct FilePart {
     pub spec: FileSpec,
     offset_bytes: u64,
     file_size_bytes: u64,
-    is_shared: bool,
+    publication: Publication,
 }
 
 impl From<FileSpec> for FilePart {
@@ -163,13 +173,31 @@ impl From<FileSpec> for FilePart {
         Self {
             offset_bytes: 0,
             file_size_bytes: spec.size_bytes,
-            is_shared: false,
+            publication: Publication::RankFiles,
             spec,
         }
     }
 }
 
 impl FilePart {
+    fn is_shared(&self) -> bool {
+        self.publication == Publication::SharedFile
+    }
+
+    fn create_file(&self) -> io::Result<File> {
+        let (path, mut options) = (&self.spec.path, File::options());
+        if self.publication == Publication::UnnamedFiles {
+            (options
+                .write(true)
+                .custom_flags(OFlags::TMPFILE.bits() as i32))
+            .open(path.parent().expect("the path has a directory"))
+        } else {
+            (options.write(true).create(true).truncate(false))
+                .create_new(!self.is_shared())
+                .open(path.with_extension("tmp"))
+        }
+    }
+
     /// Returns the seconds from `start` to the end of create, write, fsync and rename.
     pub fn save_content(
         &self,
@@ -178,19 +206,27 @@ impl FilePart {
         start: Instant,
     ) -> io::Result<[f64; 4]> {
         let get_seconds = || start.elapsed().as_secs_f64();
-        let mut file = (File::options().write(true))
-            .create(true)
-            .truncate(false)
-            .create_new(!self.is_shared)
-            .open(self.spec.path.with_extension("tmp"))?;
+        let mut file = self.create_file()?;
         let create_seconds = get_seconds();
         file.seek(SeekFrom::Start(self.offset_bytes))?;
         (content.chunks(write_size_bytes)).try_for_each(|chunk| file.write_all(chunk))?;
         let write_seconds = get_seconds();
         file.sync_all()?;
         let fsync_seconds = get_seconds();
+        if self.publication == Publication::UnnamedFiles {
+            let name = self.spec.path.file_name().expect("the path ends in a name");
+            fsetxattr(
+                &file,
+                LINK_XATTR,
+                name.as_encoded_bytes(),
+                XattrFlags::empty(),
+            )?;
+        }
         drop(file);
-        if !self.is_shared {
+        if matches!(
+            self.publication,
+            Publication::RankFiles | Publication::Directory
+        ) {
             rename_temporary(&self.spec.path)?;
         }
         Ok([create_seconds, write_seconds, fsync_seconds, get_seconds()])

@@ -35,6 +35,8 @@ pub enum Shape {
     Narrow,
     /// Each rank saves 16 files in turn
     ManyFiles,
+    /// The same with `O_TMPFILE`, as the Python package does
+    UnnamedFiles,
     /// All ranks write ranges of one file, which rank 0 renames
     SharedFile,
     /// Four standard jobs at once, each on its own mounts
@@ -66,6 +68,8 @@ impl Shape {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Publication {
     RankFiles,
+    /// Each rank names its files without a rename.
+    UnnamedFiles,
     Directory,
     SharedFile,
 }
@@ -168,6 +172,10 @@ impl Workload {
             Shape::Directory => jobs[0].publication = Publication::Directory,
             Shape::SharedFile => jobs[0].publication = Publication::SharedFile,
             Shape::ManyFiles => jobs[0].files_per_rank = MANY_FILES_PER_RANK,
+            Shape::UnnamedFiles => {
+                jobs[0].files_per_rank = MANY_FILES_PER_RANK;
+                jobs[0].publication = Publication::UnnamedFiles;
+            }
             Shape::Wide => {
                 let mounts = 0..MAX_MOUNT_FACTOR * mount_count;
                 jobs[0] = Job::new(size_bytes, MAX_MOUNT_FACTOR * rank_count, mounts);

@@ -501,6 +501,9 @@ pub enum XattrPrecondition {
     Present,
 }
 
+/// Setting it on an `O_TMPFILE` gives that file the value as its name. No shard stores it.
+pub const LINK_XATTR: &str = "system.shinglefs.link";
+
 /// Whether [`SetXattr`] accepts `name`. ACLs change through [`SetAttributes`]. Security labels are not
 /// stored, so the kernel's queries for them need no RPC.
 pub fn is_xattr_supported(name: &[u8]) -> bool {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use shinglefs_client::Fingerprint;
+use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::Attributes;
 
 use crate::cache::pages::round_to_pages;
@@ -108,6 +109,8 @@ pub struct CacheState {
     /// Whether the latest change was an unknown caller's empty `SETATTR` of a setuid or setgid file. The
     /// kernel sends one before a caller without `CAP_FSETID` changes such a file.
     pub is_privilege_removal_announced: bool,
+    /// The directory of an `O_TMPFILE` that may receive a name there.
+    pub link_directory: Option<InodeId>,
     /// Of the unanswered writes.
     pub pending_end_offsets: Vec<u64>,
     /// Of a write that was refused before the kernel's size had been raised above it.

@@ -21,7 +21,7 @@ use rustix::thread::CapabilitySet;
 use shinglefs_client::{ChangeKind, SeekTarget};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::activity::Operation;
-use shinglefs_protocol::file::{Attributes, CLUSTER_XATTR, FileLock, RenameMode};
+use shinglefs_protocol::file::{Attributes, CLUSTER_XATTR, FileLock, LINK_XATTR, RenameMode};
 
 use crate::cache::size::InodeLock;
 use crate::context::RequestContext;
@@ -571,6 +571,9 @@ impl Filesystem for FuseFilesystem {
                 let (attributes, handle) =
                     services.files.create_file(parent, new_inode, open).await?;
                 services.record_opener(handle.0, sender);
+                if !has_flag(flags, OFlags::EXCL) {
+                    (services.publisher).record_unnamed_file(attributes.inode, parent);
+                }
                 (attributes, handle)
             },
             respond
@@ -816,6 +819,18 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags,
         _: u32, is_setgid_cleared: bool, reply: ReplyEmpty,
     ) {
+        if name == LINK_XATTR {
+            let (requester, name) = (
+                RequestContext::from_request(request),
+                Bytes::copy_from_slice(value),
+            );
+            return dispatch!(
+                (self, request, Mutation, node, reply),
+                Call::start(request, Operation::Create),
+                |services| (services.publisher.link_unnamed_file(requester, node, name)).await?,
+                send_empty
+            );
+        }
         self.change_xattr(
             request,
             node,

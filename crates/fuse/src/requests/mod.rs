@@ -20,5 +20,6 @@ pub(crate) mod privileges;
 pub(crate) mod releases;
 pub(crate) mod renames;
 pub(crate) mod replies;
+pub(crate) mod unnamed_files;
 pub(crate) mod write;
 pub(crate) mod xattrs;

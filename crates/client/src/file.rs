@@ -94,8 +94,11 @@ impl Client {
             writer_sessions = sessions.list_sessions();
         }
         let creation_time = self.state.pipeline.begin_creation();
-        let (handle, CreatedFile { entry, credit }) =
-            sessions.create_file(request, &writer_sessions).await?;
+        let (parent, [locations, commit_locations]) =
+            (request.parent, self.predict_lookups(&request));
+        let (handle, CreatedFile { entry, credit }) = sessions
+            .create_file(request, &writer_sessions, &locations)
+            .await?;
         let page = ExtentPage {
             attributes: self.record_created_entry(&entry),
             lifetime: entry.lifetime,
@@ -112,6 +115,9 @@ impl Client {
             .find(|session| session.shard() == shard)
         {
             file.buffer.add_creator_leases(session, creation_time);
+            if shard == parent.shard() {
+                file.buffer.expect_lookups(commit_locations);
+            }
         }
         if let Some(credit) = credit {
             file.inode.credit.add_credit(credit, 0);

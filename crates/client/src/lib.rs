@@ -42,6 +42,7 @@ pub use write::{
 use mmap::PageStore;
 use namespace::acls::AclCache;
 use namespace::directory_scans::DirectoryScans;
+use namespace::name_predictor::NamePredictor;
 use open_inodes::OpenInodeTable;
 use read::PrefetchCache;
 use read::byte_cache::ByteCache;
@@ -105,6 +106,7 @@ struct ClientState {
     acl_cache: AclCache,
     open_inodes: Mutex<OpenInodeTable>,
     directory_scans: Mutex<DirectoryScans>,
+    name_predictor: Mutex<NamePredictor>,
 }
 
 impl Client {
@@ -128,6 +130,7 @@ impl Client {
             page_store: Arc::default(),
             acl_cache: AclCache::default(),
             open_inodes: Mutex::default(),
+            name_predictor: Mutex::default(),
             directory_scans: Mutex::new(DirectoryScans::new()),
             sessions,
             cluster,

@@ -9,6 +9,7 @@ use shinglefs_environment::Environment;
 use shinglefs_protocol::file::{
     CommitWrites, Conditional, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetXattr,
 };
+use shinglefs_protocol::lookups::WithLookups;
 use shinglefs_protocol::session::{Mutation, RequestId, SessionRequest, ShardRequest};
 use shinglefs_protocol::{Error, GroupId, Result, ShardId};
 use shinglefs_replication::{Group, GroupSet, ReplicaHost, Verification};
@@ -120,6 +121,30 @@ impl MetadataService {
         );
     }
 
+    /// Adds [`WithLookups`] for a mutation, which `handle` executes.
+    fn add_lookups<M, F>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handle: impl Fn(Arc<ShardLeader>, RequestId, M) -> F + Copy + Send + Sync + 'static,
+    ) where
+        M: Mutation,
+        F: Future<Output = Result<M::Response>> + Send + 'static,
+    {
+        self.add_route(
+            router,
+            move |leader, request: SessionRequest<WithLookups<M>>| async move {
+                leader.check_deadline(request.deadline).await?;
+                let WithLookups {
+                    mutation,
+                    holder,
+                    locations,
+                } = request.mutation;
+                let response = handle(leader.clone(), request.id, mutation).await?;
+                Ok((response, leader.look_up_after_mutation(holder, &locations)))
+            },
+        );
+    }
+
     /// Adds a mutation that is one log entry and needs no soft state.
     fn add_change<M: Mutation>(self: &Arc<Self>, router: &mut Router, wrap: fn(M) -> Change) {
         self.add_mutation(router, move |leader, id, request| {
@@ -156,7 +181,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::find_lock_conflict);
         self.add_route(router, ShardLeader::announce_close);
         self.add_operation::<CreateInode>(router, Operation::Create);
-        self.add_route(router, ShardLeader::create_leased_file);
+        self.add_lookups(router, ShardLeader::create_leased_file);
         self.add_operation::<CreateLink>(router, Operation::Link);
         self.add_operation::<RemoveEntry>(router, Operation::Remove);
         self.add_operation::<RenameEntry>(router, Operation::Rename);
@@ -164,9 +189,18 @@ impl MetadataService {
             let operation = Operation::Remove(removal.request);
             leader.change_namespace(id, operation, removal.expected_entries, &[])
         });
-        self.add_mutation(router, |leader, id, rename: Conditional<RenameEntry>| {
-            let operation = Operation::Rename(rename.request);
-            leader.change_namespace(id, operation, rename.expected_entries, &[])
+        self.add_lookups(
+            router,
+            |leader, id, rename: Conditional<RenameEntry>| async move {
+                let (operation, entries) =
+                    (Operation::Rename(rename.request), rename.expected_entries);
+                let execution = (leader.clone()).change_namespace(id, operation, entries, &[]);
+                leader.execute_mutation(id, execution).await
+            },
+        );
+        self.add_lookups(router, |leader, id, commit: CommitWrites| async move {
+            let execution = (leader.clone()).commit_change(id, Change::CommitWrites(commit));
+            leader.execute_mutation(id, execution).await
         });
         self.add_route(router, |leader, request| {
             leader.change_file(request, |request| Change::SetAttributes {

@@ -263,10 +263,9 @@ pub struct CreatedEntry {
     pub allowed_bytes: Option<u64>,
 }
 
-/// Creates a file, and asks for a lease on it as a lookup does.
+/// Creates a file with its credit and range leases. It is sent inside [`crate::lookups::WithLookups`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateLeasedFile {
-    pub holder: LeaseHolder,
     pub request: CreateInode,
     /// That of the account which the file probably has.
     pub balance: Option<(Account, Balance)>,
@@ -606,7 +605,7 @@ define_queries! {
 }
 
 define_mutations! {
-    429: CreateLeasedFile => Leased<CreatedFile>, Client, |file| file.request.parent.shard(),
+    429: CreateLeasedFile => CreatedFile, Client, |file| file.request.parent.shard(),
         CacheKey::list_for_change(file.request.parent, &file.request.name);
     430: CreateInode => CreatedEntry, Client, |request| request.parent.shard(),
         CacheKey::list_for_change(request.parent, &request.name);

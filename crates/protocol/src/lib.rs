@@ -15,6 +15,7 @@ pub mod file;
 pub mod grant;
 mod ids;
 pub mod lease;
+pub mod lookups;
 pub mod loss;
 pub mod maintenance;
 pub mod quota;

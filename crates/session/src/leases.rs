@@ -1,5 +1,7 @@
 //! Answers lookups, attribute queries and listings from leases, and otherwise from the shards.
 
+mod lookups;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -8,8 +10,8 @@ use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::activity::wait_history::WaitKind;
 use shinglefs_protocol::file::{
-    Attributes, CreatedFile, DirectoryPage, EntryTarget, ExtentPage, FileKind, GetAttributes,
-    ListDirectory, LookUp,
+    Attributes, DirectoryPage, EntryTarget, ExtentPage, FileKind, GetAttributes, ListDirectory,
+    LookUp,
 };
 use shinglefs_protocol::lease::{
     CacheKey, LeaseHolder, Leased, POLL_HOLD_TIME, RENEWAL_DURATION, WaitForRecalls,
@@ -130,13 +132,7 @@ impl Leases {
         };
         self.request_lease(parent.shard(), send_request, |cache, lease, response| {
             if let Some(lease) = lease {
-                let attributes = response.attributes.filter(Attributes::is_leased_with_entry);
-                cache.insert_entry(
-                    lease,
-                    (parent, name.clone()),
-                    (response.target, attributes),
-                    0,
-                );
+                cache.insert_entry(lease, (parent, name.clone()), &response, &[]);
                 if let Some(((_, handle), page)) = handle.zip(response.page) {
                     let handle = handle.into_open_handle(page.attributes.inode);
                     cache.insert_opened_file(lease, handle, page);
@@ -152,24 +148,6 @@ impl Leases {
 
     pub(crate) fn take_opened_file(&self, inode: InodeId) -> Option<(OpenHandle, ExtentPage)> {
         self.holder.cache.lock().take_opened_file(inode)
-    }
-
-    /// Runs `send_request`, which creates a file at `location`, and caches that file.
-    pub(crate) async fn create_file<F: Future<Output = Result<Leased<CreatedFile>>>>(
-        &self,
-        location: (InodeId, Bytes),
-        send_request: impl FnOnce(LeaseHolder) -> F,
-    ) -> Result<CreatedFile> {
-        let _guard = self.begin_mutation(CacheKey::list_for_change(location.0, &location.1));
-        self.request_lease(location.0.shard(), send_request, |cache, lease, file| {
-            if let Some(lease) = lease {
-                let attributes @ Attributes { inode, kind, .. } = file.entry.attributes;
-                let found = (Some(EntryTarget { inode, kind }), Some(attributes));
-                cache.insert_entry(lease, location, found, 1);
-            }
-            file
-        })
-        .await
     }
 
     pub fn find_attributes(&self, inode: InodeId) -> Option<Attributes> {

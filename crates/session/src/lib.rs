@@ -28,6 +28,7 @@ use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::activity::wait_history::WaitKind;
 use shinglefs_protocol::credit::{Account, Balance};
 use shinglefs_protocol::file::{CreateInode, CreateLeasedFile, CreatedFile, ExtentPage, OpenFile};
+use shinglefs_protocol::lookups::Location;
 use shinglefs_protocol::session::{
     CloseSession, Mutation, SESSION_TIMEOUT, SessionRequest, WORKER_MOUNT_ID,
 };
@@ -300,15 +301,16 @@ impl Sessions {
         }
     }
 
-    /// See [`CreateLeasedFile::writer_sessions`].
+    /// See [`CreateLeasedFile::writer_sessions`]. It then leases `locations`.
     pub async fn create_file(
         &self,
         request: CreateInode,
         writer_sessions: &[SessionId],
+        locations: &[Location],
     ) -> Result<(OpenHandle, CreatedFile)> {
         loop {
             let (pending, file) = self
-                .create_inode(request.clone(), writer_sessions.to_vec())
+                .create_inode(request.clone(), writer_sessions.to_vec(), locations)
                 .await?;
             let inode = file.entry.attributes.inode;
             if inode.shard() == request.parent.shard() {
@@ -326,22 +328,19 @@ impl Sessions {
         &self,
         mut request: CreateInode,
         writer_sessions: Vec<SessionId>,
+        locations: &[Location],
     ) -> Result<(handles::PendingHandle, CreatedFile)> {
         let link = self.get_link(request.parent.shard());
         let pending = link.handles.reserve_handle();
         request.handle_sequence = Some(pending.sequence());
-        let location = (request.parent, request.name.clone());
-        let balance = link.credits.find_last_balance();
-        let send_request = |holder| {
-            let mutation = CreateLeasedFile {
-                holder,
-                request,
-                balance,
-                writer_sessions,
-            };
-            self.send_in_any_session(mutation, allow_mutation)
+        let mutation = CreateLeasedFile {
+            request,
+            balance: link.credits.find_last_balance(),
+            writer_sessions,
         };
-        let file = self.leases().create_file(location, send_request).await?;
+        let file = self
+            .mutate_with_lookups(mutation, locations.to_vec())
+            .await?;
         Ok((pending, file))
     }
 

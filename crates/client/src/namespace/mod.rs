@@ -4,6 +4,7 @@ pub(crate) mod acls;
 pub(crate) mod attributes;
 pub(crate) mod directory;
 pub(crate) mod directory_scans;
+pub(crate) mod name_predictor;
 pub(crate) mod publication;
 
 use std::time::Duration;
@@ -14,6 +15,7 @@ use shinglefs_protocol::file::{
     MAX_SYMLINK_BYTES, ReadSymlink, RemoveEntry, RenameEntry, RenameMode,
 };
 use shinglefs_protocol::lease::CacheKey;
+use shinglefs_protocol::lookups::Location;
 use shinglefs_protocol::session::{Mutation, ShardRequest};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
 
@@ -184,8 +186,31 @@ impl Client {
         // The reply has the new times of the source's parent only.
         keys.extend((target.0 != source.0).then(|| CacheKey::for_inode(target.0)));
         let _guard = leases.begin_mutation(keys);
-        leases.refresh_parent(self.state.sessions.mutate(rename).await?);
+        if source.0 == target.0 {
+            (self.state.name_predictor.lock()).record_rename(source.0, source.1, target.1);
+        }
+        // The renewal lets the renames that wait for the kernel's lock use their leases.
+        let sessions = &self.state.sessions;
+        leases.refresh_parent(sessions.mutate_with_lookups(rename, Vec::new()).await?);
         Ok(())
+    }
+
+    /// Returns the lookups that are expected after the creation of a file, and after its last commit.
+    pub(crate) fn predict_lookups(&self, request: &CreateInode) -> [Vec<Location>; 2] {
+        let (parent, name) = (request.parent, &request.name);
+        if name.is_empty() {
+            return Default::default();
+        }
+        let mut predictor = self.state.name_predictor.lock();
+        let mut names = vec![name.clone()];
+        names.extend(predictor.predict_target(name));
+        let renamed_names = if names.len() > 1 {
+            names.clone()
+        } else {
+            Vec::new()
+        };
+        names.extend(predictor.record_creation(parent, name));
+        [names, renamed_names].map(|names| names.into_iter().map(|name| (parent, name)).collect())
     }
 
     async fn create_inode(&self, request: CreateInode) -> Result<Attributes> {

@@ -341,6 +341,12 @@ impl ShardBuffer {
     ) {
         let wait =
             (self.context.writer.waits()).begin_wait(self.shard, WaitCause::Shard(self.shard));
+        let mut locations = Vec::new();
+        for &inode in &inodes {
+            self.access_file(inode, |file| {
+                locations.extend_from_slice(file.list_expected_lookups())
+            });
+        }
         let poll_locks = || {
             let mut state = self.state.lock();
             let requirements = Vec::from_iter(
@@ -353,7 +359,7 @@ impl ShardBuffer {
         let result = (self
             .context
             .sessions
-            .try_mutate_in(session, request, poll_locks))
+            .try_mutate_with_lookups(session, request, locations, poll_locks))
         .await;
         drop(wait);
         self.apply_commit_result(session, inodes, result);

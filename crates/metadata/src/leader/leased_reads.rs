@@ -9,8 +9,9 @@ use shinglefs_protocol::file::{
 use shinglefs_protocol::lease::{
     CacheKey, LeaseHolder, Leased, POLL_HOLD_TIME, Recalls, WaitForRecalls,
 };
+use shinglefs_protocol::lookups::{Location, LookupResults, MAX_LOOKUP_COUNT};
 use shinglefs_protocol::range_lease::{EventBatch, LONG_POLL_HOLD_TIME};
-use shinglefs_protocol::session::SessionRequest;
+use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{InodeId, Result};
 use tokio::time::{sleep, timeout};
 
@@ -134,41 +135,39 @@ impl ShardLeader {
         })
     }
 
-    /// The lease answers the attribute query that the kernel sends after every create.
+    /// Call it after a mutation of the same request has committed. The mount counts the renewal from before
+    /// that commit, and so from before any later term.
+    pub(crate) fn look_up_after_mutation(
+        &self,
+        holder: LeaseHolder,
+        locations: &[Location],
+    ) -> Option<LookupResults> {
+        let resolve_names = |_: &mut SoftState, state: &ShardState| {
+            let locations = locations.iter().take(MAX_LOOKUP_COUNT);
+            Ok(Vec::from_iter(locations.map(|(parent, name)| {
+                resolve_name(state, *parent, name).ok()
+            })))
+        };
+        (self.leases)
+            .read_and_grant_each(holder, || self.read_settled(resolve_names))
+            .ok()
+    }
+
     pub(crate) async fn create_leased_file(
         self: Arc<Self>,
-        SessionRequest {
-            id,
-            mutation,
-            deadline,
-        }: SessionRequest<CreateLeasedFile>,
-    ) -> Result<Leased<CreatedFile>> {
-        self.check_deadline(deadline).await?;
-        let CreateLeasedFile {
-            holder,
-            request,
-            balance,
-            writer_sessions,
-        } = mutation;
-        let (parent, name) = (request.parent, request.name.clone());
+        id: RequestId,
+        mutation: CreateLeasedFile,
+    ) -> Result<CreatedFile> {
         let execution = (self.clone()).change_namespace(
             id,
-            Operation::Create(request),
+            Operation::Create(mutation.request),
             Vec::new(),
-            &writer_sessions,
+            &mutation.writer_sessions,
         );
         let entry: CreatedEntry = self.execute_mutation(id, execution).await?;
-        let credit = self.grant_creation_credit(id.session, entry.attributes.inode, balance);
-        let file = CreatedFile { entry, credit };
-        // The mount counts the renewal from before this commit, and so from before any later term.
-        self.read_and_grant(holder, |_, state| {
-            match resolve_name(state, parent, &name) {
-                Ok((found, grants)) if found.attributes == Some(file.entry.attributes) => {
-                    Ok((file, grants))
-                }
-                _ => Ok((file, Vec::new())),
-            }
-        })
+        let credit =
+            self.grant_creation_credit(id.session, entry.attributes.inode, mutation.balance);
+        Ok(CreatedFile { entry, credit })
     }
 
     pub(crate) async fn wait_for_recalls(

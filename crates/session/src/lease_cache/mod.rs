@@ -14,7 +14,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use shinglefs_environment::Environment;
-use shinglefs_protocol::file::{Attributes, DirectoryPage, EntryTarget, ExtentPage, FileKind};
+use shinglefs_protocol::file::{
+    Attributes, DirectoryPage, EntryTarget, ExtentPage, FileKind, LookUpResponse,
+};
 use shinglefs_protocol::lease::{
     CacheKey, DIRECTORY_RENEWAL_DURATION, Leased, POLL_HOLD_TIME, RENEWAL_DURATION, RecallCursor,
     Recalls,
@@ -257,27 +259,33 @@ impl LeaseCache {
         }
     }
 
-    /// Inserts an entry, and the attributes of its target if they are leased with it.
-    /// `own_mutation_count` is 1 for the reply to a create that is still in progress.
+    /// Whether another local change than that of `own_keys` has overlapped the request of `lease`.
+    fn has_local_change(&self, key: CacheKey, lease: Lease, own_keys: &[CacheKey]) -> bool {
+        self.clock.count_active_changes(&key) > u32::from(own_keys.contains(&key))
+            || self.clock.has_change_ended(&key, lease.request.clock_time)
+    }
+
+    /// Inserts an entry, and the attributes of its target if they are leased with it. `own_keys` are those
+    /// of a mutation that is still in progress, and after which the shard has made this lookup.
     pub fn insert_entry(
         &mut self,
         lease: Lease,
         location: (InodeId, Bytes),
-        (target, attributes): (Option<EntryTarget>, Option<Attributes>),
-        own_mutation_count: u32,
+        found: &LookUpResponse,
+        own_keys: &[CacheKey],
     ) {
-        let key = CacheKey::for_entry(location.0, &location.1);
-        if self.clock.count_active_changes(&key) > own_mutation_count
-            || self.clock.has_change_ended(&key, lease.request.clock_time)
-        {
+        let (key, target) = (CacheKey::for_entry(location.0, &location.1), found.target);
+        if self.has_local_change(key, lease, own_keys) {
             return;
         }
         let value = Value::Entry { location, target };
         self.insert_record(key, lease, value, |old, _| {
             matches!(old.value, Value::Entry { target: old_target, .. } if old_target == target)
         });
-        if let Some(attributes) = attributes {
-            self.insert_attributes(lease, attributes);
+        if let Some(attributes) = found.attributes.filter(Attributes::is_leased_with_entry)
+            && !self.has_local_change(CacheKey::for_inode(attributes.inode), lease, own_keys)
+        {
+            self.replace_attributes(lease, attributes);
         }
     }
 
@@ -288,11 +296,14 @@ impl LeaseCache {
         }
     }
 
-    pub fn insert_attributes(&mut self, mut lease: Lease, attributes: Attributes) {
-        let key = CacheKey::for_inode(attributes.inode);
-        if !self.clock.is_unchanged(&key, lease.request.clock_time) {
-            return;
+    pub fn insert_attributes(&mut self, lease: Lease, attributes: Attributes) {
+        if !self.has_local_change(CacheKey::for_inode(attributes.inode), lease, &[]) {
+            self.replace_attributes(lease, attributes);
         }
+    }
+
+    fn replace_attributes(&mut self, mut lease: Lease, attributes: Attributes) {
+        let key = CacheKey::for_inode(attributes.inode);
         let is_directory = attributes.kind == FileKind::Directory;
         if is_directory {
             lease.duration = lease.duration.min(MAX_DIRECTORY_AGE);

@@ -57,12 +57,12 @@ fn apply_reply(cache: &mut LeaseCache, request: LeaseRequest, recalls: Recalls) 
         recalls,
     };
     if let Some(lease) = cache.apply_renewal(request, &reply) {
-        cache.insert_entry(
-            lease,
-            (ROOT, NAME),
-            (Some(CHILD), Some(create_attributes(0o755, 0))),
-            0,
-        );
+        let found = LookUpResponse {
+            target: Some(CHILD),
+            attributes: Some(create_attributes(0o755, 0)),
+            page: None,
+        };
+        cache.insert_entry(lease, (ROOT, NAME), &found, &[]);
     }
     cache.find_entry(ROOT, &NAME).is_some()
 }

@@ -1,5 +1,7 @@
 //! The lease that a create grants answers attribute queries only until the file changes.
 
+mod predicted_lookups;
+
 use futures::FutureExt;
 use shinglefs_client::{Access, Client, File, WritePosition};
 use shinglefs_protocol::file::{

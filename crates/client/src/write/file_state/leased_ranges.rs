@@ -36,6 +36,11 @@ impl FileState {
         self.superseded_sequence = self.first_sequence + self.chunks.len() as u64;
     }
 
+    /// Whether the commit in flight has all buffered writes.
+    pub(crate) fn is_committing_all(&self) -> bool {
+        self.committing_count == self.chunks.len() && self.tail.is_none()
+    }
+
     /// Whether the commit in flight may take effect twice.
     pub(crate) fn is_commit_idempotent(&self) -> bool {
         (self.chunks.front()).is_some_and(|chunk| chunk.position.get_offset().is_some())

@@ -22,6 +22,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shinglefs_protocol::file::Attributes;
+use shinglefs_protocol::lookups::Location;
 use shinglefs_protocol::range_lease::LeaseMode::{Append, Map, Record, Write};
 use shinglefs_protocol::range_lease::{LeaseMessage, WHOLE_FILE};
 use shinglefs_protocol::{InodeId, SessionId};
@@ -68,6 +69,8 @@ pub(super) struct FileLeases {
     page_owner: Option<(Weak<dyn PageInvalidator>, Weak<OpenInode>)>,
     /// Another mount has replaced these bytes while pages with them were cached without a lease.
     stale_ranges: RangeSet<u64>,
+    /// Those of the rename that is expected after the last commit of a new file.
+    expected_lookups: Vec<Location>,
     max_range_count: usize,
     running_tasks: BTreeSet<recall::Task>,
 }
@@ -167,6 +170,13 @@ impl FileState {
     pub(super) fn may_have_replaced_writes(&self, data_version: u64, is_suspended: bool) -> bool {
         (is_suspended || self.has_expired_leases())
             && self.local_versions.advance_version(self.known_version) < data_version
+    }
+
+    /// Returns the lookups to send with the commit in flight. Another writer would have to recall their leases.
+    pub(super) fn list_expected_lookups(&self) -> &[Location] {
+        let leases = (self.leases.as_ref())
+            .filter(|leases| self.is_committing_all() && leases.table.is_exclusive());
+        leases.map_or(&[], |leases| &leases.expected_lookups)
     }
 
     /// Whether another mount may have changed a range with buffered writes or stores.
@@ -315,6 +325,11 @@ impl FileBuffer {
                 leases.table.add_creator_leases();
             }
         });
+    }
+
+    /// Makes the commits that leave nothing buffered lease `locations`. Call it on a writable handle.
+    pub(crate) fn expect_lookups(&self, locations: Vec<Location>) {
+        self.access_file(|file| file.get_leases().expected_lookups = locations);
     }
 
     /// Adds `request` if it is admitted at once, or if it `may_wait`.

@@ -55,6 +55,28 @@ impl Leases {
         })
     }
 
+    /// Does the same for several values, and omits each one whose leases are not granted.
+    pub fn read_and_grant_each<T>(
+        &self,
+        holder: LeaseHolder,
+        read: impl FnOnce() -> Result<Vec<Option<(T, Vec<Grant>)>>>,
+    ) -> Result<Leased<Vec<Option<T>>>> {
+        let mut table = self.table.lock();
+        let (results, recalls) = (read()?, table.renew_holder(holder)?);
+        let mut duration = None;
+        let value = Vec::from_iter(results.into_iter().map(|result| {
+            let (value, grants) = result?;
+            // The durations fall as the table fills.
+            duration = Some(table.grant_leases(holder.mount_id, &grants)?);
+            Some(value)
+        }));
+        Ok(Leased {
+            value,
+            duration,
+            recalls,
+        })
+    }
+
     /// Waits until a command that changes `keys` may be proposed. Keep the result until it is applied.
     pub async fn recall_keys(
         &self,

@@ -106,7 +106,8 @@ impl Admin {
 
     pub fn get_status(&self) -> Result<ClusterStatus> {
         let output = self.run_subcommand("status", &["--json"])?;
-        serde_json::from_str(&output).context("cannot parse the output of `status --json`")
+        serde_json::from_str(&output)
+            .with_context(|| format!("`status --json` printed {output:.600}"))
     }
 
     /// Polls the status, also through errors, until `condition` holds.

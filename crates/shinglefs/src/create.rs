@@ -72,6 +72,10 @@ pub async fn create_cluster(connector: &Connector, creation: &Creation) -> Resul
     try_join_all(seeds.iter().map(|seed| wait_for_node(connector, seed))).await?;
     // New shards would reset those zones as orphans.
     if let Some(address) = connector.find_seed_with_data(CALL_TIMEOUT).await? {
+        // The cluster of an interrupted command copies its metadata to the data drives at once.
+        if is_root_unassigned(connector).await.unwrap_or(false) {
+            return assign_root_directory(connector).await;
+        }
         bail!(
             "cannot create the cluster: the node at {address} already belongs to a cluster, whose \
              data is on its drives; `shinglefs metadata recover` restores lost metadata"

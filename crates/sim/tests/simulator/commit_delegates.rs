@@ -75,8 +75,8 @@ fn two_lagging_voters_add_one_flush_to_the_commits_of_a_checkpoint() {
         }
         cluster.run_for(Duration::from_secs(15));
     }
-    let max_ms = 2 * medians_ms[0];
-    assert!(medians_ms.iter().all(|&ms| ms <= max_ms), "{medians_ms:?}");
+    // A commit that waits for a slow voter takes over 40 ms.
+    assert!(medians_ms.iter().all(|&ms| ms <= 35), "{medians_ms:?}");
 
     // Without a working delegate, the data drives take every mark.
     let voters = list_voters(&mut cluster, ROOT_GROUP);

@@ -42,8 +42,12 @@ fn no_call_stalls_beside_slow_nodes_while_space_is_ample() {
 
 #[test]
 fn no_call_stalls_beside_slow_nodes_while_the_cleaner_runs() {
-    for seed in [5, 33, 45] {
-        let outcome = run_liveness_seed(seed, None);
-        assert!(outcome.event_counts["RelocateExtents"] > 10, "seed {seed}");
-    }
+    std::thread::scope(|scope| {
+        for seed in [5, 33, 45] {
+            scope.spawn(move || {
+                let outcome = run_liveness_seed(seed, None);
+                assert!(outcome.event_counts["RelocateExtents"] > 10, "seed {seed}");
+            });
+        }
+    });
 }

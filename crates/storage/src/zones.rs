@@ -110,7 +110,7 @@ pub(crate) struct ZoneTable {
     entries: Vec<ZoneEntry>,
     /// Low zone numbers are on the outer tracks.
     empty_zones: BTreeSet<ZoneId>,
-    /// The zones whose header is in memory and has an allocation of term 0.
+    /// The zones whose header is in memory and names a copy of the metadata.
     metadata_copy_zones: BTreeSet<ZoneId>,
     slot_holders: BTreeSet<ZoneId>,
     slot_count: u32,
@@ -174,7 +174,10 @@ impl ZoneTable {
     pub fn set_header(&mut self, zone: ZoneId, header: Option<ZoneHeader>) {
         let entry = self.get_entry_mut(zone);
         (entry.header, entry.is_header_loaded) = (header, true);
-        if header.is_some_and(|header| header.allocation.term() == 0) {
+        // A zone of commit marks returns within seconds, so it must not reduce the available bytes.
+        if header.is_some_and(|header| {
+            header.allocation.term() == 0 && header.segment != COMMIT_MARK_SEGMENT
+        }) {
             self.metadata_copy_zones.insert(zone);
         }
     }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use shinglefs_protocol::Error;
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::worker::{GetScrubStatus, StartScrub};
+use shinglefs_protocol::{Error, MAX_DATA_COLUMN_COUNT};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::{Cluster, ClusterOptions};
 
@@ -12,6 +12,7 @@ use crate::fixture::{
     find_drive, list_column_nodes, list_live_segments, measure_duration, verify_file, verify_files,
     write_files,
 };
+use crate::metadata_drives::{ROOT_GROUP, list_voters};
 
 const FILE_BYTES: usize = 100_000;
 
@@ -28,7 +29,11 @@ fn start_cluster_with_file(seed: u64) -> Cluster {
 #[test]
 fn repeated_reads_wait_only_once_for_three_silent_nodes() {
     let mut cluster = start_cluster_with_file(1);
-    let nodes = list_column_nodes(&mut cluster);
+    let mut nodes = list_column_nodes(&mut cluster);
+    // A read waits without a limit while its shard has no quorum.
+    let voters = list_voters(&mut cluster, ROOT_GROUP);
+    nodes.truncate(MAX_DATA_COLUMN_COUNT);
+    nodes.sort_by_key(|node| voters.contains(node));
     for _ in 0..2 {
         nodes[..3]
             .iter()

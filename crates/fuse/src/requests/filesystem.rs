@@ -19,9 +19,10 @@ use fuser::{
 use rustix::fs::OFlags;
 use rustix::thread::CapabilitySet;
 use shinglefs_client::{ChangeKind, SeekTarget};
-use shinglefs_protocol::InodeId;
 use shinglefs_protocol::activity::Operation;
+use shinglefs_protocol::activity::wait_history::WAIT_HISTORY_XATTR;
 use shinglefs_protocol::file::{Attributes, CLUSTER_XATTR, FileLock, LINK_XATTR, RenameMode};
+use shinglefs_protocol::{InodeId, codec};
 
 use crate::cache::size::InodeLock;
 use crate::context::RequestContext;
@@ -866,6 +867,10 @@ impl Filesystem for FuseFilesystem {
                 map.parameters.cluster.to_string().into(),
                 capacity_bytes,
             );
+        }
+        if name == WAIT_HISTORY_XATTR {
+            let history = self.get_services().client.activity().waits().get_history();
+            return send_xattr(reply, codec::encode(&history).into(), capacity_bytes);
         }
         if name == COMMIT_XATTR {
             return dispatch!(

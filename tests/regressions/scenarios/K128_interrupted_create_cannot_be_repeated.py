@@ -16,7 +16,9 @@ USER_ID = 65534
 def check_cluster(cluster):
     cluster.stop_cluster()
     for node in cluster.nodes:
-        cluster.format_drive(node, "metadata")
+        # The data drives have the first cluster's metadata copies, which `create` would protect.
+        for drive in "metadata", 0, 1:
+            cluster.format_drive(node, drive)
     os.unlink(log_path := f"{cluster.directory}/logs/node-0.log")
     cluster.start_nodes(cluster.nodes)
     for name in (".", "admin.toml", "admin.pem"):

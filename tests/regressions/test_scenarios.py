@@ -16,7 +16,7 @@ DIRECTORY = Path(__file__).parent
 SLOW_SCRIPT_SPACING = 8
 MIN_IDLE_FRACTION, IDLE_SAMPLE_SECONDS = 0.5, 0.5
 # A host that other programs keep busy still starts a scenario after this many samples.
-MAX_IDLE_SAMPLE_COUNT = 20
+MAX_IDLE_SAMPLE_COUNT = 60
 MARKER = re.compile(r"# (?P<kind>Expected|Possible) violation: (?P<pattern>.+)\n")
 
 

@@ -31,7 +31,9 @@ def append_records(path, deadline):
             os.fsync(descriptor)
         if random.random() < 0.3:
             os.pread(descriptor, 9000, max(0, os.fstat(descriptor).st_size - 5000))
-        stall_count += time.monotonic() - start_time > STALL_SECONDS
+        if (duration := time.monotonic() - start_time) > STALL_SECONDS:
+            log(f"{path}: an iteration took {duration:.1f} s, until {time.strftime('%X')}")
+            stall_count += 1
     return stall_count
 
 

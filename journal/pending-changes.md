@@ -1,7 +1,14 @@
 # Changes that are written and not yet on main
 
-Each is a parent of a merge that keeps main's tree, so `git cherry-pick` applies it. They were held back because their tests had not all run, or had failed.
+Each series is a parent of the latest merge that keeps main's tree, so `git cherry-pick` applies its commits. They were held back because the whole suite has not run on them.
 
-| Commit | Change | State |
-|---|---|---|
-| a1a5c26c | Two simulator tests of padding, one of them of the ambiguous `ESTALE` | They pass; not linted |
+| Series | State |
+|---|---|
+| The mount's supervisor, upgrades in place and the replacement of a killed worker | Most scenarios and POSIX tests have not run |
+| Control traffic and relays at 1,500 mounts | Run at scale, without the suite |
+| Link faults, a short TCP retransmission timeout, K75 | The `link-fault` command has not run end to end |
+| A leader's handover by its round trips | Never run |
+| K340, large directories, paced snapshots, a log of slow commits | Their own simulator tests pass; no scenario has run |
+| Fair sharing, selective reads, neighbors of small files, hot files, `bench job-start` | Equal shares lowered the readers' pace from 99 to 85%; the correction is unmeasured |
+| A cleaner that is behind in `status`; CPU time of the mount; renewals across slow commits | Partly not compiled |
+| The CSI driver | Not run against a client |

@@ -49,3 +49,10 @@ Two had failed in that run, `adding_draining_and_removing_nodes_…` and `light_
 
 Its four workloads pass on a local filesystem (165 seeds), and a4452cf6 fails seed 0: an append that is buffered on one mount lands after another mount's later `fallocate`.
 With range leases, 60 seeds passed in 472 s at a load average above 300. With faults, 590 s showed no violation, but the 60 seeds did not end within the timeout. CI therefore runs 16 seeds of each.
+
+## Overload
+
+With 48 and 84 workers beside compilers, at load averages of 250 to 380, `status` missed its 4 s and fills missed their timeouts. Under that load a fill of 75 MB took 21 to 23 s, and 21 to 24 s
+with the binary of 715c6151, so the product was not slower. Each node has its own scheduling group, while a test's commands share one with the simulator; the simulator therefore runs at the lowest priority.
+
+A build of the binary costs 30 CPU minutes at `opt-level` 1, and `cargo build` shares none of it with `cargo test`, whose features differ. One crate took 125 CPU seconds, 89 without local LTO, and 26 at level 0.

@@ -86,8 +86,9 @@ impl SpaceShare {
         let unwritten_bytes: u64 = segments
             .filter(|segment| match segment.stream {
                 Stream::Bulk(_) | Stream::Packed(_) => true,
-                // Until a copy has committed, its destination may be the cleaner's reserve (I13).
-                Stream::Survivor(_) => segment.committed_block_count > 0,
+                // A cleaner that still has work fills this tail itself. Until a copy has committed, its
+                // destination may be the cleaner's reserve (I13).
+                Stream::Survivor(_) => usage.is_exhausted && segment.committed_block_count > 0,
                 Stream::Staging => false,
             })
             .map(|segment| {

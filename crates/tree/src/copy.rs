@@ -41,7 +41,7 @@ struct Job {
     root: OwnedFd,
     root_id: (u64, InodeId),
     permits: Arc<Semaphore>,
-    link_targets: Mutex<HashMap<InodeId, watch::Receiver<LinkTarget>>>,
+    link_targets: Mutex<HashMap<(u64, InodeId), watch::Receiver<LinkTarget>>>,
     progress: Arc<dyn Progress>,
 }
 
@@ -227,7 +227,12 @@ impl Visitor for Copier {
                 directories.push((entry.name, EntryChange::CreateDirectory));
                 continue;
             } else if entry.link_count > 1 {
-                match self.job.link_targets.lock().entry(entry.inode) {
+                match self
+                    .job
+                    .link_targets
+                    .lock()
+                    .entry((self.source.device, entry.inode))
+                {
                     Entry::Occupied(target) => {
                         tasks.spawn(self.clone().copy_link(entry, target.get().clone()));
                         continue;

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use rustix::fs::{AtFlags, FileType};
 use rustix::io::Errno;
 use shinglefs_protocol::batch::{EntryChange, ListedEntry};
-use shinglefs_protocol::file::FileKind;
+use shinglefs_protocol::file::{CLUSTER_XATTR, FileKind};
 
-use crate::directory::Directory;
+use crate::directory::{Directory, get_descriptor_path};
 use crate::walk::{Visitor, report_children, walk_tree};
 use crate::{Progress, run_blocking};
 
@@ -22,6 +22,10 @@ struct Remover {
 /// Removes `path` itself if it is a symbolic link. An absent `path` is no error, so a run can be repeated.
 pub async fn remove_tree(path: &Path, progress: Arc<dyn Progress>) -> Result<()> {
     let (directory, name) = Directory::locate_parent(path)?;
+    // No other filesystem has the trash.
+    let parent_path = get_descriptor_path(&directory.descriptor);
+    rustix::fs::getxattr(parent_path, CLUSTER_XATTR, &mut [0_u8; 0])
+        .with_context(|| format!("{path:?} is not below a shinglefs mount point"))?;
     let parent = Remover {
         directory,
         progress,

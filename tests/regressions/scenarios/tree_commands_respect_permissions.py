@@ -73,6 +73,7 @@ def check_cluster(cluster):
     check_tree(["remove", f"{read_only}/outside"], 1, "Read-only file system", uid=0)
     for path in f"{tree}/.", f"{tree}/sticky/..":
         check_tree(["remove", path], 1, "does not end in a name")
+    check_tree(["remove", binary], 1, "is not below a shinglefs mount point", uid=0)
     check_tree(["remove", tree], 1, "5 entries failed")
     kept_names = ["bind", *list(modes)[:-1]]
     check_paths(tree, kept_names + [f"{name}/file" for name in kept_names])

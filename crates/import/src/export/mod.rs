@@ -16,9 +16,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use shinglefs_client::Client;
-use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind, GetExtents};
+use shinglefs_protocol::{Error, FileError, InodeId};
 
+use crate::directories::find_directory;
+use crate::names::describe_inode;
 use listing::TreeWalker;
 pub use manifest::Manifests;
 use members::{Member, encode_dumpdir, skip_deleted};
@@ -51,6 +53,7 @@ struct PendingEntry {
 
 struct Exporter<'a, W> {
     client: &'a Client,
+    root: InodeId,
     output: W,
     summary: ExportSummary,
 }
@@ -64,6 +67,7 @@ pub async fn export_tree(
 ) -> Result<ExportSummary> {
     let mut exporter = Exporter {
         client,
+        root,
         output,
         summary: ExportSummary::default(),
     };
@@ -89,7 +93,14 @@ pub async fn export_tree(
             is_unchanged,
         };
         if let Some(first) = linked_inodes.get_mut(&attributes.inode) {
-            if !is_unchanged {
+            let get_version = |inode: Attributes| (inode.change_time, inode.data_version);
+            if get_version(attributes) != get_version(first.attributes) {
+                // The inode changed between two listings, so no earlier archive has all of it.
+                first.attributes =
+                    std::cmp::max_by_key(first.attributes, attributes, |inode| get_version(*inode));
+                first.is_unchanged = false;
+                first.links.push(entry.path);
+            } else if !is_unchanged {
                 first.links.push(entry.path);
             } else if !std::mem::replace(&mut first.is_unchanged, true) {
                 first
@@ -122,6 +133,49 @@ pub async fn export_tree(
     Ok(summary)
 }
 
+/// If the inode of `entry` has been deleted, it returns what has replaced each of its paths.
+async fn open_members(
+    client: Client,
+    root: InodeId,
+    entry: PendingEntry,
+) -> Result<Vec<Member>, Error> {
+    let (mut entries, mut members) = (vec![entry], Vec::new());
+    while let Some(entry) = entries.pop() {
+        let paths = [std::slice::from_ref(&entry.path), &entry.links].concat();
+        if let Some(member) = skip_deleted(Member::open(&client, entry).await)? {
+            members.push(member);
+            continue;
+        }
+        for path in paths {
+            let lookup = async {
+                let parent = find_directory(&client, root, path.parent().unwrap_or(&path)).await?;
+                client
+                    .look_up(parent, describe_inode(parent, &path, 0).name)
+                    .await
+            };
+            match lookup.await {
+                Ok(attributes)
+                    if !matches!(attributes.kind, FileKind::Directory | FileKind::Socket) =>
+                {
+                    entries.push(PendingEntry {
+                        path,
+                        attributes,
+                        dumpdir: None,
+                        links: Vec::new(),
+                        is_unchanged: false,
+                    });
+                }
+                Ok(_)
+                | Err(Error::File(
+                    FileError::NotFound | FileError::NotDirectory | FileError::StaleInode,
+                )) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+    Ok(members)
+}
+
 impl<W: Write> Exporter<'_, W> {
     async fn write_window(&mut self, entries: Vec<PendingEntry>) -> Result<()> {
         let client = self.client;
@@ -143,23 +197,21 @@ impl<W: Write> Exporter<'_, W> {
         let mut entries: Vec<_> = positions.try_collect().await?;
         // The sort is stable, and directories have no position.
         entries.sort_by_key(|(position, _)| *position);
+        let root = self.root;
         let members = stream::iter(entries).map(|(_, entry)| {
-            let (client, path) = (client.clone(), entry.path.clone());
-            let member =
-                tokio::spawn(async move { skip_deleted(Member::open(&client, entry).await) });
+            let path = entry.path.clone();
+            let member = tokio::spawn(open_members(client.clone(), root, entry));
             member.map(move |member| (member.expect("the task does not panic"), path))
         });
         let mut members = members.buffered(CONCURRENT_MEMBER_COUNT);
         while let Some((member, path)) = members.next().await {
             let write = async {
-                match member? {
-                    Some(member) => {
-                        member
-                            .write(client, &mut self.output, &mut self.summary)
-                            .await
-                    }
-                    None => Ok(()),
+                for member in member? {
+                    member
+                        .write(client, &mut self.output, &mut self.summary)
+                        .await?;
                 }
+                anyhow::Ok(())
             };
             write
                 .await

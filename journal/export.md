@@ -19,3 +19,8 @@ Removals are GNU's `dumpdir` records, which list what a directory keeps. GNU tar
 - Wrong guess: unchanged directories can be left out. Replacing a file changes its directory's time at the restore, so each archive has all directories.
 - Wrong guess: `tar --incremental` delays the attributes of directories. It did not for a full archive, whose members are in the order of the drives, so the manual adds `--delay-directory-restore`.
 - An inode with several links is written last. If one of its paths is unchanged, the others become links to that, which keeps a renamed directory's links intact.
+
+## Found by review
+
+- A file that a rename replaced between its listing and its turn was left out without a warning. Its path is now looked up again.
+- A write between the listings of two links put the new version into the manifest, and only a link into the archive. Differing versions now export the content. No test has this case.

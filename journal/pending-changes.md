@@ -10,5 +10,6 @@ Each series is a parent of the latest merge that keeps main's tree, so `git cher
 | A leader's handover by its round trips | Never run |
 | K340, large directories, paced snapshots, a log of slow commits | Their own simulator tests pass; no scenario has run |
 | Fair sharing, selective reads, neighbors of small files, hot files, `bench job-start` | Equal shares lowered the readers' pace from 99 to 85%; the correction is unmeasured |
-| A cleaner that is behind in `status`; CPU time of the mount; renewals across slow commits | Partly not compiled |
-| The CSI driver | Not run against a client |
+| `shared-file` and interleaved rows | Measured in release builds; the suite has not run |
+| A cleaner that is behind in `status`; resuming a segment; renewals across slow commits | Partly not compiled |
+| The CSI driver | Its first compilation has not ended; no manifests or tests |

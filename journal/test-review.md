@@ -149,3 +149,6 @@ Reviewed by reading the diff from 715c6151 to c417ddeb, by a model that did not 
 | `shards_agree_again_after_one_has_lost_changes_that_span_both` | As strict. It damages the copies that a new cluster now has |
 | `checkpoint_faults.rs` | Its fault kinds moved to the library; the limits are unchanged |
 | The scenarios of K3, K4, K20, K63, K174 and K276 | Stricter: their markers are gone |
+
+A second model read the later changes. It found two not as strict. The monitoring test's unbounded retry is now a wait of 5 s, only after the map leader's death.
+`two_lagging_voters_add_one_flush_…` has a limit of 35 ms instead of twice its baseline, which varied from 10 to 19 ms with the timing. The changes of K56, K128, K303, `read_errors.rs` and `seeds.rs` keep their assertions.

@@ -27,7 +27,7 @@ The CPU time includes the cluster's processes.
 | One scenario for each core instead of each second core | 15.5 to 7.8 minutes | Tried with 28 at once beside other work, on a host that stole 40% of the CPU. At a load average of 330, `status` did not answer in one scenario |
 | Two scenarios for every three cores | 15.5 to 11.8 minutes | Tried on that host. Two of the first 166 exceeded a timeout, while serial `fsync`s of a4452cf6 and of this commit both took 120 to 150 ms |
 | One for each second core, less the stolen share | None; slower on such a host | The scenarios took 29 minutes and CI 50. Replaced |
-| One for every three cores, and more while half of the CPU time is idle | Scenarios that wait overlap, and those that compute do not | Done |
+| One for every five cores, and more while half of the CPU time is idle | Scenarios that wait overlap, and those that compute do not | Done. One for every three saturated a host that stole 45%, and the fill of `K102` exceeded its 120 s |
 | The slow scenarios first | Removes a tail of up to 6.6 minutes | Done, with seven others after each. The 28 heaviest at once gave six timeouts |
 | Share clusters between scenarios without faults | At most 1.7 s each: under 6% of the sum if all could share, or half a minute. Some fill the cluster, set quotas or read its counters, and a shared one would make results depend on their order | Not done |
 | Replace the remaining sleeps by conditions | The CPU time alone needs 6.1 minutes on 32 cores, so all sleeps together cost at most 1.7. Many wait out a timeout to show that nothing happens | Only in scenarios that are changed anyway |

@@ -46,9 +46,9 @@ def measure_idle_fraction():
 
 
 def wait_for_idle_cores():
-    """Admit one scenario at a time. A third of the workers, and at least four, never wait."""
+    """Admit one scenario at a time. A fifth of the workers, and at least four, never wait."""
     worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    if worker_index < max(4, int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 0)) // 3):
+    if worker_index < max(4, int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 0)) // 5):
         return
     with open(__file__) as file:
         fcntl.flock(file, fcntl.LOCK_EX)

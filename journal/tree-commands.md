@@ -19,4 +19,16 @@ Only the chosen ones were built.
 
 A copy is an `O_TMPFILE`, which takes no directory lock, and a batch links up to 64 complete files. That also makes a run repeatable: no name shows a partial file.
 
+## Measured
+
+Six runs of release builds of 0bc44eeb and a30e630a, on 32 idle cores: 12 nodes of four drives with HDD timing, and 40,000 imported files of 1 to 8 KB, half in one directory and half in 200.
+
+| Command | Files a second |
+|---|---|
+| `tree usage` | 234,000 to 276,000 |
+| `tree remove` | 23,900 and 24,600 |
+| `tree copy` | 1,970 and 2,050. **Four runs were stopped after about 70 s (K414)**, without logs. Whether they hung or fell back to one link at a time is unknown |
+| `export`, after the copy and so perhaps from caches | 13,600 and 14,300 |
+| `import` | 5,700 to 6,900 |
+
 Security modules see no `unlink` or `link` for a batch. The manual says so.

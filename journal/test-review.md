@@ -152,3 +152,6 @@ Reviewed by reading the diff from 715c6151 to c417ddeb, by a model that did not 
 
 A second model read the later changes. It found two not as strict. The monitoring test's unbounded retry is now a wait of 5 s, only after the map leader's death.
 `two_lagging_voters_add_one_flush_…` has a limit of 35 ms instead of twice its baseline, which varied from 10 to 19 ms with the timing. The changes of K56, K128, K303, `read_errors.rs` and `seeds.rs` keep their assertions.
+
+`K401_untraceable_holder_stores_after_lost_lock` failed one of four runs under load, also with 715c6151. Its last store raced with the holders' exits, and a mount without `CAP_SYS_PTRACE` fences
+every process that it cannot inspect until then. That variant now waits for the fence to end. Nobody else has reviewed this change.

@@ -2,7 +2,11 @@
 
 import ctypes
 
-PR_CAPBSET_DROP, CAP_SYS_PTRACE = 24, 19
+PR_CAPBSET_READ, PR_CAPBSET_DROP, CAP_SYS_PTRACE = 23, 24, 19
+
+
+def is_ptrace_capability_dropped():
+    return ctypes.CDLL(None).prctl(PR_CAPBSET_READ, CAP_SYS_PTRACE, 0, 0, 0) == 0
 
 
 def drop_ptrace_capability():

@@ -11,6 +11,7 @@ import os
 import signal
 
 from harness.calls import get_outcome, wait_until
+from harness.capabilities import is_ptrace_capability_dropped
 from harness.files import read_file, write_file
 from harness.scenario import run_scenario
 
@@ -72,6 +73,9 @@ def check_cluster(cluster):
         result = connection.recv()
         if (actual := read_file(f"{second_mount}/{kind}")[:3]) != b"new":
             violations.append(f"msync of the {kind} returned {result}, and the file has {actual}")
+    # Such a mount must take this process for a holder, until the exits of the real ones have ended.
+    if is_ptrace_capability_dropped():
+        assert wait_until(lambda: get_outcome(os.utime, first_mount) == "ok", 30)
     unrelated_mapping[:3] = b"new"
     if (outcome := get_outcome(unrelated_mapping.flush)) != "ok":
         violations.append(f"msync of a process without a lock returned {outcome}")

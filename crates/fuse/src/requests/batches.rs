@@ -11,9 +11,9 @@ use shinglefs_client::NewInode;
 use shinglefs_protocol::batch::{
     EntryBatch, EntryChange, ListedEntry, ListedPage, count_fitting_entries,
 };
-use shinglefs_protocol::codec;
 use shinglefs_protocol::file::{CreateLink, DirectoryEntry, RemoveEntry};
 use shinglefs_protocol::session::MAX_PENDING_MUTATION_COUNT;
+use shinglefs_protocol::{Error, FileError, codec};
 use tokio::sync::Semaphore;
 
 use crate::context::RequestContext;
@@ -86,13 +86,17 @@ impl Batches<'_> {
             let _permit = CHANGE_PERMITS.acquire().await;
             match change {
                 EntryChange::Remove { is_directory } => {
-                    client
+                    match client
                         .remove_entry(RemoveEntry {
                             parent,
                             name,
                             is_directory,
                         })
-                        .await?;
+                        .await
+                    {
+                        Err(Error::File(FileError::NotFound)) => {}
+                        result => result?,
+                    }
                 }
                 EntryChange::CreateDirectory => {
                     let (uid, gid) = (requester.uid, requester.gid);

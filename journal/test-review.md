@@ -135,3 +135,17 @@ The same reviewer read these. The gaps in the coverage of K40 and K41, the marke
 | `K3_two_former_hosts_undo_rename` | Its named stall skips the check of the rename |
 | `K75_exceeded_quota_fills_write_buffer` | Has a marker again |
 | `K124_old_plan_accepts_new_loss` | Keeps its assertions. Its new setup was not run without its fix |
+
+## Changes with the rejoin state machine, the end lease and the metadata copies
+
+Reviewed by reading the diff from 715c6151 to c417ddeb, by a model that did not write them.
+
+| Test | Verdict |
+|---|---|
+| The two power-cut tests of `lost_state.rs` and `metadata_drives.rs` | Stricter: they waited for the removed timeout, and now require a restart within 5 and 20 s |
+| `K405_spill_file_has_cleartext` | As strict. It now also writes, because a read alone no longer creates the file that it inspects |
+| `accepted_write_commits_after_its_quota_is_lowered` | As strict. It lost its append group, and still asserts that the write is uncommitted when the quota falls |
+| `write_waits_for_a_close_that_it_has_overtaken` | Stricter: the release is 20 s late instead of 150 ms |
+| `shards_agree_again_after_one_has_lost_changes_that_span_both` | As strict. It damages the copies that a new cluster now has |
+| `checkpoint_faults.rs` | Its fault kinds moved to the library; the limits are unchanged |
+| The scenarios of K3, K4, K20, K63, K174 and K276 | Stricter: their markers are gone |

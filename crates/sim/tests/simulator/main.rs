@@ -19,6 +19,7 @@ mod lost_blocks;
 mod metadata_drives;
 mod metadata_recovery;
 mod old_drives;
+mod padding;
 mod partial_failures;
 mod physical_drives;
 mod pooled_segments;

@@ -42,9 +42,10 @@ impl BusyPoller {
         {
             let (start_time, mut descriptors) =
                 (Instant::now(), [PollFd::new(&device, PollFlags::IN)]);
-            while start_time.elapsed() < POLL_DURATION
-                && poll(&mut descriptors, Some(&Timespec::default())) == Ok(0)
-            {
+            while poll(&mut descriptors, Some(&Timespec::default())) == Ok(0) {
+                if start_time.elapsed() >= POLL_DURATION {
+                    return self.end_series();
+                }
                 std::thread::yield_now();
             }
         }

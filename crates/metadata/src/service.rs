@@ -114,7 +114,7 @@ impl MetadataService {
         self.add_route(
             router,
             move |leader, request: SessionRequest<M>| async move {
-                leader.check_deadline(request.deadline).await?;
+                let _slot = leader.admit_mutation(request.deadline).await?;
                 let execution = handle(leader.clone(), request.id, request.mutation);
                 leader.execute_mutation(request.id, execution).await
             },
@@ -133,7 +133,7 @@ impl MetadataService {
         self.add_route(
             router,
             move |leader, request: SessionRequest<WithLookups<M>>| async move {
-                leader.check_deadline(request.deadline).await?;
+                let _slot = leader.admit_mutation(request.deadline).await?;
                 let WithLookups {
                     mutation,
                     holder,

@@ -5,6 +5,7 @@
 
 mod background;
 mod checkpoint;
+mod competitor;
 mod options;
 mod schedule;
 
@@ -47,6 +48,7 @@ impl MainJob {
         let delay = Duration::from_millis(options.round_trip_ms.div_ceil(2));
         cluster.network.set_latency(delay..=delay);
         background.start_tasks(&cluster, &options);
+        competitor::start_competitor(&cluster, &options, &background);
         cluster.run_for(WARM_UP_DURATION);
         Self {
             cluster,

@@ -144,4 +144,6 @@ Two voters that are 40 ms late never reach the 50 ms after which marks are writt
 
 The first row is the cluster's first checkpoint. Why its creates take longer than those of the second row was not examined.
 
-The model check does not include delegates. The simulator's `commit_delegates` tests cover old drives beside late, blank and dead delegates.
+A delegation's first commit still waits for the data drives. In the last row's log, such waits took 250 to 400 ms while the burst ran.
+
+The model check does not include delegates. A seeded test of `Confirmer` delivers marks late and out of order across changes of leader, and fails with each of four mutations of its rules. The simulator's `commit_delegates` tests cover old drives beside late, blank and dead delegates.

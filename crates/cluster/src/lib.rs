@@ -11,6 +11,7 @@ mod config;
 mod drain_rule;
 mod heartbeat;
 mod leader;
+mod leader_watch;
 mod map_history;
 mod messages;
 mod racks;

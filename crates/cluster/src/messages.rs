@@ -87,10 +87,18 @@ pub(crate) struct InitializeMap {
     pub shard_count: u16,
 }
 
+/// Like `FindLeader`, but a voter answers only once `known_leader` is replaced, or after a second.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WaitForLeader {
+    pub group: GroupId,
+    pub known_leader: LeaderHint,
+}
+
 define_requests! {
     310: Heartbeat => HeartbeatReply, Node, Control, IS_POINT_READ;
     311: AnnounceLeader => Option<LeaderHint>, Node, Control;
     312: InspectNode => NodeInspection, Admin, Control;
     313: InitializeMap => bool, Admin, Control;
+    319: WaitForLeader => Option<LeaderHint>, Client, Control;
     318: GetCurrentMap => Arc<ClusterMap>, Admin, Control;
 }

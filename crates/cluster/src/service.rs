@@ -21,9 +21,10 @@ use tokio::time::{Instant, timeout};
 
 use crate::client::WATCH_HOLD_TIME;
 use crate::leader::{self, Monitor};
+use crate::leader_watch::LeaderWatch;
 use crate::messages::{
     AnnounceLeader, GetCurrentMap, Heartbeat, InitializeMap, InspectNode, NodeIdentity,
-    NodeInspection, NodeReport,
+    NodeInspection, NodeReport, WaitForLeader,
 };
 use crate::state::MapState;
 use crate::{ClusterClient, ClusterConfig, heartbeat, reachability};
@@ -42,6 +43,7 @@ pub(crate) struct Context {
     pub monitor: Mutex<Option<Monitor>>,
     /// Held from an administrative request's safety check until its commit.
     pub admin_lock: tokio::sync::Mutex<()>,
+    leader_watch: LeaderWatch,
 }
 
 impl Context {
@@ -88,6 +90,32 @@ impl Context {
             term: status.term,
             address,
         })
+    }
+
+    async fn wait_for_leader(
+        self: Arc<Self>,
+        request: WaitForLeader,
+    ) -> Result<Option<LeaderHint>> {
+        let WaitForLeader {
+            group,
+            known_leader,
+        } = request;
+        let find_leader = || self.find_leader(group);
+        Ok(
+            match self
+                .client
+                .get_map()
+                .get_voters(group)
+                .contains(&self.config.node)
+            {
+                true => {
+                    self.leader_watch
+                        .wait_for_new_leader(group, &known_leader, find_leader)
+                        .await
+                }
+                false => find_leader(),
+            },
+        )
     }
 
     fn is_view_current(&self) -> bool {
@@ -178,6 +206,7 @@ impl ClusterService {
             last_reply_time: Mutex::default(),
             monitor: Mutex::default(),
             admin_lock: tokio::sync::Mutex::default(),
+            leader_watch: LeaderWatch::default(),
         });
         // Otherwise the node would follow a leader from before the last restore.
         if let term @ 1.. = context.host.get_min_map_term() {
@@ -263,6 +292,8 @@ impl ClusterService {
         crate::upgrade::register_routes(self.context.clone(), router);
         let context = self.context.clone();
         router.add(move |request: WatchCluster| context.clone().watch_cluster(request));
+        let context = self.context.clone();
+        router.add(move |request: WaitForLeader| context.clone().wait_for_leader(request));
         let context = self.context.clone();
         router.add(move |_: GetCurrentMap| context.clone().get_current_map());
         let context = self.context.clone();

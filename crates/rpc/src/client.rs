@@ -56,6 +56,7 @@ pub struct RpcClient {
     busy_servers: Arc<BusyServers>,
     relays: Option<Arc<RelayTable>>,
     precondition: Option<Arc<Precondition>>,
+    is_silence_expected: bool,
 }
 
 type Precondition = dyn Fn() -> Result<()> + Send + Sync;
@@ -74,6 +75,16 @@ impl RpcClient {
             busy_servers: Arc::default(),
             relays: None,
             precondition: None,
+            is_silence_expected: false,
+        }
+    }
+
+    /// Returns a handle to the same pool for calls that their server holds. They use a relay that other
+    /// calls have found, but their silence starts no search for one.
+    pub fn for_long_polls(&self) -> Self {
+        Self {
+            is_silence_expected: true,
+            ..self.clone()
         }
     }
 
@@ -198,7 +209,9 @@ impl RpcClient {
                         reason: format!("the connection to {} is stalled", channel.address),
                     });
                 }
-                relays.start_path_check(address);
+                if !self.is_silence_expected {
+                    relays.start_path_check(address);
+                }
             }
         };
         let reply = tokio::select! {

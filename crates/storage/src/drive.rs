@@ -1,5 +1,6 @@
 //! The request handlers of one drive. They validate a request, queue it and await the worker.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,7 @@ const MAX_READ_BYTES: u64 = shinglefs_rpc::MAX_PAYLOAD_BYTES as u64;
 const REORDER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Exceeds the time in which a running mount sends the stripes that it has been granted.
 const GAP_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const SLOW_APPEND_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug)]
 pub struct DriveConfig {
@@ -334,7 +336,18 @@ impl DriveService {
             report_gap();
             report_time = deadline.min(Instant::now() + GAP_REPORT_INTERVAL);
         };
+        let accept_time = Instant::now();
         wait_until_durable(progress, first_block + block_count).await?;
+        if accept_time.elapsed() >= SLOW_APPEND_DURATION {
+            let queue_lengths = self
+                .shared
+                .state
+                .lock()
+                .queues
+                .each_ref()
+                .map(VecDeque::len);
+            tracing::debug!(target: "slow", drive = %self.id(), ?class, queued = ?accept_time.elapsed(), ?queue_lengths, "slow append");
+        }
         if let Some(payload) = duplicate_payload
             && self
                 .read_range(location, range, class, Instant::now(), false)

@@ -213,7 +213,10 @@ impl ClusterClient {
             .shared
             .router
             .get_last_address(GroupId::Shard(request.shard()));
-        self.rpc().call(&address, request, timeout).await
+        self.rpc()
+            .for_long_polls()
+            .call(&address, request, timeout)
+            .await
     }
 
     /// Calls the map leader, and retries transient errors until the future is dropped.

@@ -5,7 +5,9 @@
 //!   doubles. So a slow leader gets few duplicates, and a silent one costs only its election.
 //! - All callers of a group share one route and one probe rate, so the probe traffic of a process
 //!   does not grow with its outstanding requests. A probe asks one voter, so a thousand mounts that
-//!   start, or wait for an overloaded leader, do not each connect to every voter at once.
+//!   start do not each connect to every voter at once.
+//! - A leader that answers any request causes no probe. While it is silent, two voters hold one probe
+//!   each until they know of a successor. So the probes of an overload are two a second.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,11 +23,16 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-/// A request that is outstanding for this long starts the probes.
+use crate::leader_watch::{LEADER_HOLD_TIME, is_newer_leader};
+use crate::messages::WaitForLeader;
+
+/// A leader that has answered no request for this long, while one is outstanding, starts the probes.
 const FIRST_PROBE_DELAY: Duration = Duration::from_millis(200);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = LEADER_HOLD_TIME.saturating_add(Duration::from_secs(1));
+/// One of the voters may be the second node that has failed.
+const MAX_HELD_PROBE_COUNT: usize = 2;
 const PROBED_SEED_COUNT: usize = 5;
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(40);
@@ -52,15 +59,21 @@ struct Route {
 }
 
 impl Route {
+    fn get_hint(&self) -> Option<LeaderHint> {
+        (self.state != RouteState::Invalid).then(|| LeaderHint {
+            term: self.term,
+            address: self.address.clone(),
+        })
+    }
+
     /// Returns whether outstanding requests must be resent.
     fn apply_hint(&mut self, hint: LeaderHint) -> bool {
         let is_accepted = match self.state {
             RouteState::Invalid => true,
             RouteState::Redirected => hint.term > self.term,
-            // A voter can learn of a term shortly before it forgets the previous leader.
-            RouteState::Confirmed => {
-                hint.term > self.term || (hint.term == self.term && hint.address != self.address)
-            }
+            RouteState::Confirmed => self
+                .get_hint()
+                .is_some_and(|known| is_newer_leader(&hint, &known)),
         };
         if !is_accepted {
             return false;
@@ -108,10 +121,14 @@ struct GroupRoute {
 #[derive(Default)]
 struct Probes {
     last_start_time: Option<Instant>,
+    /// When a leader last gave a final answer.
+    reply_time: Option<Instant>,
     /// Selects the voter that was probed last. It starts at a random value.
     voter_cursor: Option<u32>,
     /// Each returns its target.
     tasks: JoinSet<Address>,
+    /// The same for the probes that a voter holds.
+    held_tasks: JoinSet<Address>,
     /// The targets whose probes are unanswered.
     pending_addresses: BTreeSet<Address>,
 }
@@ -204,7 +221,10 @@ impl LeaderRouter {
                     }
                     retry_delay = (retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
                 }
-                Some(result) => return (result, is_repeated),
+                Some(result) => {
+                    group_route.probes.lock().reply_time = Some(Instant::now());
+                    return (result, is_repeated);
+                }
                 None => {}
             }
             is_repeated = true;
@@ -218,12 +238,7 @@ impl LeaderRouter {
     }
 
     pub fn get_hint(&self, group: GroupId) -> Option<LeaderHint> {
-        let group_route = self.get_route(group);
-        let route = group_route.route.borrow();
-        (route.state != RouteState::Invalid).then(|| LeaderHint {
-            term: route.term,
-            address: route.address.clone(),
-        })
+        self.get_route(group).route.borrow().get_hint()
     }
 
     /// Returns the address that was last believed to lead `group`; empty if there was none.
@@ -245,7 +260,7 @@ impl LeaderRouter {
         }
     }
 
-    /// Asks the next voter who leads, unless one was asked within `interval`.
+    /// Asks the next voter who leads, unless one was asked within `interval` or the leader answers.
     fn start_probes(&self, group: GroupId, group_route: &GroupRoute, interval: Duration) {
         let mut probes = group_route.probes.lock();
         if probes
@@ -254,10 +269,22 @@ impl LeaderRouter {
         {
             return;
         }
-        probes.last_start_time = Some(Instant::now());
-        while let Some(Ok(address)) = probes.tasks.try_join_next() {
+        while let Some(Ok(address)) =
+            (probes.tasks.try_join_next()).or_else(|| probes.held_tasks.try_join_next())
+        {
             probes.pending_addresses.remove(&address);
         }
+        // Without a map, the probes go to seeds, which need not be voters.
+        let known_leader =
+            (group_route.route.borrow().get_hint()).filter(|_| self.map.borrow().version > 0);
+        let is_answering =
+            (probes.reply_time).is_some_and(|time| time.elapsed() < FIRST_PROBE_DELAY);
+        if known_leader.is_some()
+            && (is_answering || probes.held_tasks.len() >= MAX_HELD_PROBE_COUNT)
+        {
+            return;
+        }
+        probes.last_start_time = Some(Instant::now());
         let cursor = (probes.voter_cursor).map_or_else(
             || self.environment.generate_u64() as u32,
             |cursor| cursor.wrapping_add(1),
@@ -274,10 +301,27 @@ impl LeaderRouter {
         for address in targets {
             let (rpc, route) = (self.rpc.clone(), group_route.route.clone());
             probes.pending_addresses.insert(address.clone());
-            probes.tasks.spawn(async move {
-                let reply = rpc
-                    .call(&address, &FindLeader { group }, PROBE_TIMEOUT)
-                    .await;
+            let known_leader = known_leader.clone();
+            let tasks = match known_leader {
+                Some(_) => &mut probes.held_tasks,
+                None => &mut probes.tasks,
+            };
+            tasks.spawn(async move {
+                let reply = match known_leader {
+                    Some(known_leader) => {
+                        let request = WaitForLeader {
+                            group,
+                            known_leader,
+                        };
+                        rpc.for_long_polls()
+                            .call(&address, &request, PROBE_TIMEOUT)
+                            .await
+                    }
+                    None => {
+                        rpc.call(&address, &FindLeader { group }, PROBE_TIMEOUT)
+                            .await
+                    }
+                };
                 if let Ok(Some(hint)) = reply {
                     route.send_if_modified(|route| route.apply_hint(hint));
                 }

@@ -75,6 +75,7 @@ use lock_queue::LockQueues;
 
 /// The timeout of a request to another shard. It exceeds a lease wait plus a failover.
 const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const SLOW_COMMIT_DURATION: Duration = Duration::from_millis(100);
 /// Extent moves in flight. Other commands and all reads wait while they are applied.
 const MAX_PENDING_MOVE_COUNT: usize = 1024;
 /// Other commands and all reads wait while these are removed.
@@ -371,7 +372,9 @@ impl ShardLeader {
         is_usage_unconfirmed: bool,
     ) -> Result<Result<Applied, Refusal>> {
         let (keys, sender_id) = self.group.read(|state| list_changed_keys(&action, state));
+        let start_time = Instant::now();
         let _lease_block = self.leases.recall_keys(keys, sender_id).await;
+        let recall_time = Instant::now();
         if let Action::Mutate(id, _) = &action {
             self.check_eviction(id.session)?;
         }
@@ -396,6 +399,10 @@ impl ShardLeader {
             term_time: None,
         };
         let response = self.group.propose(command).await;
+        if start_time.elapsed() >= SLOW_COMMIT_DURATION {
+            let (recalls, consensus) = (recall_time - start_time, recall_time.elapsed());
+            tracing::debug!(target: "slow", shard = %self.shard, ?recalls, ?consensus, "slow commit");
+        }
         if matches!(response, Err(Error::NotLeader { .. })) {
             self.soft_state.lock().indeterminate_proposal_count += 1;
         }

@@ -9,6 +9,8 @@
 //!   knows, and never through a further relay.
 //! - Pings slow down in an overload: a target has at most one direct ping in flight, and a caller
 //!   searches for at most `MAX_SEARCH_COUNT` relays at once, however many of its calls are late.
+//! - A relay does not help a caller whose own link drops packets or whose host is overloaded, and each
+//!   change of path fails calls. So a search outwaits the delays that several working paths have had.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +23,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, Error, Request, Role, TrafficClass, codec, define_requests};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::{Channel, Reply};
@@ -44,6 +46,11 @@ const MAX_DIRECT_PING_LAG: Duration = Duration::from_millis(350);
 const MAX_SEARCH_COUNT: usize = 2;
 /// The searches for the relay of a silent target. The pause between them grows by `PING_INTERVAL`.
 const SEARCH_ATTEMPT_COUNT: u32 = 3;
+/// A delay of more targets than this is the caller's own.
+const MAX_FAULTY_TARGET_COUNT: usize = 2;
+const DELAY_RETENTION: Duration = Duration::from_secs(10);
+/// A further loss of a packet doubles its delay, and a new connection needs several packets.
+const OWN_DELAY_FACTOR: u32 = 4;
 
 /// The payloads of the request and of the response pass through unchanged. The caller sends it on
 /// the connection of `traffic_class`.
@@ -90,6 +97,8 @@ struct RelayFinder {
     search_permits: Semaphore,
     /// The last result of `list_candidates`, and its time.
     candidates: Mutex<Option<(Vec<Address>, Instant)>>,
+    /// The longest recent time until each target answered directly, and when it did.
+    direct_delays: Mutex<BTreeMap<Address, (Duration, Instant)>>,
 }
 
 impl RelayTable {
@@ -101,6 +110,7 @@ impl RelayTable {
                 relays: RwLock::default(),
                 search_permits: Semaphore::new(MAX_SEARCH_COUNT),
                 candidates: Mutex::default(),
+                direct_delays: Mutex::default(),
             }),
             tasks: Mutex::default(),
         }
@@ -132,9 +142,10 @@ impl RelayTable {
 impl RelayFinder {
     /// Returns once `target` answers directly, or on no path.
     async fn maintain_relay(self: Arc<Self>, target: Address) {
+        let start_time = Instant::now();
         let relay = tokio::select! {
             biased;
-            () = self.wait_for_direct_reply(&target, Ping::default()) => None,
+            () = self.wait_for_direct_reply(&target, Ping::default(), start_time) => None,
             relay = self.search_for_relay(&target) => relay,
         };
         if let Some(relay) = relay {
@@ -142,7 +153,7 @@ impl RelayFinder {
             tokio::select! {
                 biased;
                 // A path that drops only large packets would stall the next large call.
-                () = self.wait_for_direct_reply(&target, Ping::with_padding()) => {}
+                () = self.wait_for_direct_reply(&target, Ping::with_padding(), start_time) => {}
                 () = self.use_relay(&target, relay) => {}
             }
             self.relays.write().remove(&target);
@@ -152,17 +163,36 @@ impl RelayFinder {
     }
 
     async fn search_for_relay(&self, target: &Address) -> Option<Address> {
+        let start_time = Instant::now();
         for attempt in 0..SEARCH_ATTEMPT_COUNT {
             sleep(RELAYED_PING_DELAY.max(PING_INTERVAL * attempt)).await;
+            self.wait_for_own_delay(start_time).await;
             let permit = self.search_permits.acquire().await;
             let relay = (self.find_relay(target, self.choose_candidates(target))).await;
             drop(permit);
             if relay.is_some() {
                 sleep(MAX_DIRECT_PING_LAG).await;
+                self.wait_for_own_delay(start_time).await;
                 return relay;
             }
         }
         None
+    }
+
+    /// Returns the delay that a working path can have, judging by the recent pings of all targets.
+    fn estimate_own_delay(&self) -> Duration {
+        let mut delays = self.direct_delays.lock();
+        delays.retain(|_, (_, time)| time.elapsed() < DELAY_RETENTION);
+        let mut delays = Vec::from_iter(delays.values().map(|(delay, _)| *delay));
+        delays.sort_unstable();
+        let delay = delays.into_iter().nth_back(MAX_FAULTY_TARGET_COUNT);
+        DIRECT_PING_TIMEOUT.min(OWN_DELAY_FACTOR * delay.unwrap_or_default())
+    }
+
+    async fn wait_for_own_delay(&self, start_time: Instant) {
+        while start_time.elapsed() < self.estimate_own_delay() {
+            sleep_until(start_time + self.estimate_own_delay()).await;
+        }
     }
 
     /// The searches of one `PING_INTERVAL` share their candidates, each of which may cost a handshake.
@@ -205,10 +235,18 @@ impl RelayFinder {
         pings.filter_map(std::future::ready).next().await
     }
 
-    /// Repeats `ping`, because a server that is starting refuses connections.
-    async fn wait_for_direct_reply(&self, target: &Address, ping: Ping) {
+    /// Repeats `ping`, because a server that is starting refuses connections. Records the delay since `start_time`.
+    async fn wait_for_direct_reply(&self, target: &Address, ping: Ping, start_time: Instant) {
         while (self.rpc.call(target, &ping, DIRECT_PING_TIMEOUT).await).is_err() {
             sleep(DIRECT_PING_RETRY_DELAY).await;
+        }
+        let (mut delays, delay) = (self.direct_delays.lock(), start_time.elapsed());
+        let is_replaced = |(other, time): &(Duration, Instant)| {
+            delay >= *other || time.elapsed() >= DELAY_RETENTION
+        };
+        // A longer silence was an outage.
+        if delay < DIRECT_PING_TIMEOUT && delays.get(target).is_none_or(is_replaced) {
+            delays.insert(target.clone(), (delay, Instant::now()));
         }
     }
 }

@@ -167,3 +167,36 @@ async fn searches_for_relays_do_not_grow_with_the_number_of_slow_servers() {
     let search_count = search_count.load(Ordering::Relaxed);
     assert!(search_count < 25, "search_count={search_count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn loss_on_the_callers_own_link_fails_hardly_any_call() {
+    const CALL_COUNT: usize = 100;
+    let (network, mut servers) = (MemoryNetwork::new(1), Vec::new());
+    let addresses = Vec::from_iter((0..40).map(|index| Address::from(format!("server-{index}"))));
+    for address in &addresses {
+        let host = network.create_host(address, Role::Node);
+        let mut router = create_router(RecordedValues::default());
+        router.add_relay(RpcClient::new(host.clone()), |_| true);
+        servers.push(RpcServer::start(
+            host.listen(address).await.unwrap(),
+            router,
+        ));
+    }
+    let candidates = addresses[..2].to_vec();
+    let client = RpcClient::new(network.create_host("client", Role::Client))
+        .with_relays(move |_| candidates.clone());
+    let count_failures = async |address| {
+        let mut failure_count = 0;
+        for _ in 0..CALL_COUNT {
+            // It waits as an append does in a drive's queue.
+            let result = client.call(address, &PointRead(300), TIMEOUT).await;
+            failure_count += usize::from(matches!(result, Err(Error::Unreachable { .. })));
+        }
+        failure_count
+    };
+    network.set_host_loss("client", 0.15);
+    let counts = futures::future::join_all(addresses[2..].iter().map(count_failures)).await;
+    let failure_count: usize = counts.into_iter().sum();
+    println!("{failure_count} calls failed");
+    assert!(failure_count <= 10, "{failure_count} calls failed");
+}

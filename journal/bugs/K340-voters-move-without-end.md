@@ -17,11 +17,14 @@ Before the fix of [K302](K302-voters-stay-in-one-rack.md), each eviction raised 
 
 For a drain or an eviction, only the learners count that have failed since one last caught up. The replacement of a lost or unreachable voter still uses all counts of the term.
 
-## Why it stays open
+## A second trigger
 
 A model-run test of ff41aed8 found another trigger, which c6e99a02 has too. If the node with the fewest replicas is up but a shard's leader cannot reach it, that shard moves a voter between two other nodes about every 14 s.
-`Replacer::create_member` takes the next spare node when it cannot create a replica, so the balancer evicts again. No fix was tried.
+`Replacer::create_member` takes the next spare node when it cannot create a replica, so the balancer evicts again.
+
+An evicted voter now moves only to a node with at least two replicas fewer, or out of a rack with over two voters. Each move thus lowers the imbalance, whichever node accepts it, so the moves end.
+The eviction stays pending while the link is broken, and the balancer starts no other one meanwhile.
 
 ## Tests
 
-`K340_voters_move_without_end` and `eviction_moves_a_voter_to_a_node_that_has_returned`. `K340_broken_link_moves_voters_without_end` is expected to fail.
+`tests/regressions/run -k K340_`, `eviction_moves_a_voter_to_a_node_that_has_returned` and `eviction_waits_for_a_node_with_fewer_replicas`.

@@ -148,6 +148,9 @@ fn list_candidates(map: &ClusterMap, evicted_node: Option<NodeId>) -> Vec<Candid
                 && Some(node) != evicted_node,
             is_in_maintenance: info.mode == NodeMode::Maintenance,
             is_draining: info.mode == NodeMode::Draining,
+            is_evicted: Some(node) == evicted_node
+                && info.liveness == NodeLiveness::Up
+                && info.mode != NodeMode::Draining,
             replica_count: replica_counts[&node],
         })
         .collect()

@@ -33,6 +33,8 @@ pub struct Candidate {
     pub is_in_maintenance: bool,
     /// By an operator's command. The node's divergent voters are then kept only while they respond.
     pub is_draining: bool,
+    /// The node is unavailable only because the balancer moves voters away from it.
+    pub is_evicted: bool,
     pub replica_count: usize,
 }
 
@@ -105,6 +107,29 @@ fn list_spare_nodes(
     )
 }
 
+/// Whether a move of the voter on `source` to `destination` relieves a rack with over two voters, or
+/// evens out the replica counts. After any other move, the balancer would evict a voter again.
+fn improves_balance(
+    candidates: &BTreeMap<NodeId, Candidate>,
+    membership: &Membership,
+    source: NodeId,
+    destination: NodeId,
+) -> bool {
+    let (source, destination) = (&candidates[&source], &candidates[&destination]);
+    let is_rack_full = |candidate: &Candidate| {
+        let members = (membership.nodes()).filter_map(|(_, member)| candidates.get(&member.node));
+        let others =
+            members.filter(|other| other.node != source.node && other.rack == candidate.rack);
+        candidate.rack.is_some() && others.count() >= 2
+    };
+    let evens_counts = destination.replica_count + 1 < source.replica_count;
+    match (is_rack_full(source), is_rack_full(destination)) {
+        (true, false) => true,
+        (false, true) => false,
+        _ => evens_counts,
+    }
+}
+
 impl Replacer<'_> {
     async fn change_membership(&self, change: ChangeMembers<ReplicaId, Member>) -> Result<()> {
         self.raft
@@ -174,6 +199,12 @@ impl Replacer<'_> {
             let health = self.replica.contacts.lock().get_health(voter.replica);
             let is_responsive = voter.replica == self.replica.member.replica
                 || health.is_responsive(self.replica.context.config.get_response_timeout());
+            let is_evicted = (candidates.get(&voter.node)).is_some_and(|source| source.is_evicted);
+            if is_evicted && is_responsive && !is_lost {
+                nodes.retain(|(node, _)| {
+                    improves_balance(&candidates, membership, voter.node, *node)
+                });
+            }
             let failure_counts = match !is_lost && is_responsive {
                 true => &self.recent_failure_counts,
                 false => &self.failure_counts,

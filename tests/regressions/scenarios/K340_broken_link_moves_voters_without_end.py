@@ -1,6 +1,5 @@
-# Possible violation: ^the voters changed \d+ times
 """A node without replicas is up, but its links to the leaders of the shards are broken. The
-balancer evicts voters in order to fill it, so they move between the other nodes without end.
+balancer evicts voters in order to fill it, which must not move between the other nodes without end.
 
 With --control, the links work.
 """

@@ -156,6 +156,7 @@ impl Cluster {
                 is_available: true,
                 is_in_maintenance: false,
                 is_draining: false,
+                is_evicted: false,
                 replica_count: 0,
             });
             cluster.start_node(node).await;

@@ -195,3 +195,21 @@ async fn eviction_moves_a_voter_to_a_node_that_has_returned() {
     cluster.publish_candidates();
     cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn eviction_waits_for_a_node_with_fewer_replicas() {
+    let mut cluster = Cluster::start(0, 7).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    cluster.network.isolate_host(&get_name(6));
+    (cluster.candidates[..6].iter_mut()).for_each(|candidate| candidate.replica_count = 2);
+    cluster.candidates[5].replica_count = 1;
+    (
+        cluster.candidates[4].is_available,
+        cluster.candidates[4].is_evicted,
+    ) = (false, true);
+    cluster.publish_candidates();
+    sleep(Duration::from_secs(60)).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
+    cluster.network.heal_partitions();
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 6]).await;
+}

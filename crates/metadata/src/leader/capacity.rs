@@ -1,7 +1,7 @@
 //! The shard's size and load, and what follows from them for new names.
 //!
 //! A full shard puts new inodes on other shards, and keeps only their entries. Those use its headroom,
-//! the eighth above its memory cap.
+//! the eighth above its memory cap. A large directory's inodes leave earlier, so that its entries fit.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -16,6 +16,10 @@ use crate::state::{Action, Change, HEADROOM_DIVISOR, Operation, ShardState};
 const LOAD_AVERAGE_SECONDS: u64 = 8;
 /// The memory of an entry with the longest name.
 const MAX_ENTRY_BYTES: u64 = 360;
+/// A directory is large if its inodes take this fraction of the shard's capacity.
+const LARGE_DIRECTORY_RATIO: f64 = 0.25;
+/// On a tiny drive, the logs alone can reach that fraction.
+const MIN_LARGE_ENTRY_COUNT: u64 = 1024;
 
 /// An exponential moving average of the requests to a leader.
 #[derive(Default)]
@@ -88,6 +92,19 @@ impl ShardLeader {
         })
     }
 
+    /// Assumes that all inodes have the same size. The capacity is that of the memory cap or of the
+    /// voters' drives, whichever is fuller.
+    fn is_large_directory(&self, directory: InodeId) -> bool {
+        let entry_count = self.group.read(|state| state.count_entries(directory));
+        if entry_count < MIN_LARGE_ENTRY_COUNT {
+            return false;
+        }
+        let report = self.group.read(ShardState::get_report);
+        let memory_ratio = report.memory_bytes as f64 / self.config.shard_memory_cap_bytes as f64;
+        let share = (entry_count as f64 / report.inode_count as f64).min(1.0);
+        share * memory_ratio.max(self.group.get_fill_ratio()) >= LARGE_DIRECTORY_RATIO
+    }
+
     /// Returns `None` for this shard. `refusing_shards` have failed to create the inode.
     pub(super) fn choose_inode_shard(
         &self,
@@ -98,7 +115,10 @@ impl ShardLeader {
         let is_directory = request.kind == FileKind::Directory;
         let may_leave = match is_below_cap {
             false => self.has_headroom(request.parent),
-            true => is_directory && refusing_shards.is_empty(),
+            true => {
+                refusing_shards.is_empty()
+                    && (is_directory || self.is_large_directory(request.parent))
+            }
         };
         if !may_leave {
             return None;

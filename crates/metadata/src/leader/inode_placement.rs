@@ -1,8 +1,9 @@
 //! Chooses the shard of a new inode. It does no I/O.
 //!
-//! A file stays on its directory's shard unless that is full. A directory follows its previous sibling,
-//! or else its parent, while that shard is about as large and as busy as the others. So the files of a
-//! tree share stripes and commits, and successive checkpoints continue the same open segments.
+//! A file stays on its directory's shard unless that is full, or the directory is large. Such a file,
+//! and any directory, follows its previous sibling, or else its parent, while that shard is about as
+//! large and as busy as the others. So the files of a tree share stripes and commits, and successive
+//! checkpoints continue the same open segments.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -83,8 +84,8 @@ impl InodePlacer {
         let max_rate = MIN_BUSY_REQUESTS_PER_SECOND.max(mean_rate * 3 / 2);
         candidates.retain(|(_, load)| load.requests_per_second <= max_rate);
         let mean_bytes = compute_mean(&candidates, |load| load.size_bytes);
-        let max_bytes =
-            mean_bytes + mean_bytes / SIZE_TOLERANCE_DIVISOR + self.empty_directory_bytes;
+        let directory_bytes = self.empty_directory_bytes * u64::from(is_directory);
+        let max_bytes = mean_bytes + mean_bytes / SIZE_TOLERANCE_DIVISOR + directory_bytes;
 
         let mut shard = (self.sibling_shards.remove(&parent)).unwrap_or(parent.shard());
         if !(candidates.iter()).any(|(other, load)| *other == shard && load.size_bytes <= max_bytes)

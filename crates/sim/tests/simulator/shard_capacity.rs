@@ -7,11 +7,13 @@ use shinglefs_node::NodeOptions;
 use shinglefs_protocol::file::{CreateLink, FileKind};
 use shinglefs_protocol::{FileError, InodeId, ShardId};
 use shinglefs_sim::files::{
-    create_directory_on, create_path, describe_inode, find_inode, read_file, read_to_end,
-    remove_path, write_file,
+    create_directory_on, create_path, describe_inode, find_inode, generate_content, read_file,
+    read_to_end, remove_path, write_file,
 };
 use shinglefs_sim::{Cluster, ClusterOptions};
 use tokio::time::sleep;
+
+use crate::metadata_drives::fetch_status;
 
 const SHARD_COUNT: u16 = 4;
 
@@ -102,10 +104,16 @@ fn directory_that_fills_its_shard_fails_no_create_in_others() {
 fn concurrent_creations_and_links_succeed_while_a_shard_reaches_its_cap() {
     let mut cluster = start_cluster(|options| options.metadata.shard_memory_cap_bytes = 256 << 10);
     cluster.run_on_client(0, async |client| {
+        // The files of a single large directory would leave before the cap.
+        let mut directories = Vec::new();
+        for index in 0..8 {
+            let path = create_path(InodeId::ROOT, index);
+            directories.push(create_directory_on(&client, &path, 0).await);
+        }
         let mut inodes = Vec::new();
         while (inodes.last()).is_none_or(|inode: &InodeId| inode.shard() == ShardId::ROOT) {
             let creations = (inodes.len()..inodes.len() + 50).map(|index| {
-                let new_inode = describe_inode(&create_path(InodeId::ROOT, index));
+                let new_inode = describe_inode(&create_path(directories[index % 8], index));
                 client.create_node(new_inode, FileKind::Regular, 0)
             });
             let files = futures::future::try_join_all(creations).await.unwrap();
@@ -118,4 +126,46 @@ fn concurrent_creations_and_links_succeed_while_a_shard_reaches_its_cap() {
         };
         client.create_link(request).await.unwrap();
     });
+}
+
+/// The two directories' shards have their voters on the same five of ten nodes.
+#[test]
+fn two_large_directories_use_the_metadata_drives_of_all_nodes() {
+    let mut options = ClusterOptions {
+        node_count: 10,
+        shard_count: SHARD_COUNT,
+        ..ClusterOptions::default()
+    };
+    options.metadata_geometry.zone_size_bytes = 64 << 10;
+    let mut cluster = Cluster::start(1, options);
+    let link_count = cluster.run_on_client(0, async |client| {
+        let mut directories = Vec::new();
+        for shard in [1, 3] {
+            let path = create_path(InodeId::ROOT, shard);
+            directories.push(create_directory_on(&client, &path, shard).await);
+        }
+        let mut link_count = 0;
+        loop {
+            let creations = (link_count..link_count + 16).map(|index| {
+                let path = create_path(directories[index % 2], index);
+                let target = generate_content(index as u64, 200);
+                let target = Vec::from_iter(target.iter().map(|byte| byte | 1));
+                client.create_symlink(describe_inode(&path), target.into())
+            });
+            match futures::future::try_join_all(creations).await {
+                Ok(links) => link_count += links.len(),
+                Err(error) => {
+                    assert_eq!(error, FileError::NoSpace.into());
+                    return link_count;
+                }
+            }
+        }
+    });
+    cluster.run_for(Duration::from_secs(3));
+    let shards = fetch_status(&mut cluster).usage.shards.clone();
+    let sizes_bytes = Vec::from_iter(shards.iter().map(|report| report.memory_bytes));
+    println!("link_count={link_count} sizes_bytes={sizes_bytes:?}");
+    let [unused_bytes, used_bytes] =
+        [0, 1].map(|index| sizes_bytes[index] + sizes_bytes[index + 2]);
+    assert!(unused_bytes > used_bytes * 3 / 4, "{sizes_bytes:?}");
 }

@@ -111,15 +111,15 @@ impl Replica {
     /// Keeps the applied state, so that a digest at its position or any later one can follow.
     pub fn begin_comparison(
         self: &Arc<Self>,
-        BeginComparison { id }: BeginComparison,
+        BeginComparison { id, is_periodic }: BeginComparison,
     ) -> Result<(Option<LogId>, Verification)> {
         let adapter = self.read_running(|_, adapter| adapter.clone())?;
         let mut comparison = adapter.verifier.comparison.lock();
         let (copy, position) = (adapter.copy_state(), Arc::new(SetOnce::new()));
         let log_id = copy.get_applied_log_id();
-        let task = self
-            .clone()
-            .compute_digest(adapter.clone(), copy, position.clone());
+        let task =
+            self.clone()
+                .compute_digest(adapter.clone(), copy, position.clone(), is_periodic);
         let digest = AbortOnDropHandle::new(tokio::spawn(task))
             .map(|result| result.map_err(convert_raft_error)?);
         *comparison = Some(Comparison {
@@ -135,6 +135,7 @@ impl Replica {
         adapter: RaftAdapter,
         mut copy: RaftAdapter,
         position: Arc<SetOnce<Option<LogId>>>,
+        is_periodic: bool,
     ) -> Result<u64> {
         let position = timeout(2 * self.context.config.get_term_timeout(), position.wait());
         let position = *position.await.map_err(convert_raft_error)?;
@@ -151,8 +152,14 @@ impl Replica {
         drop(copy);
         let _permit = self.context.digest_permits.acquire().await;
         let mut hasher = XxHash3_64::new();
+        let mut start_time = Instant::now();
         for chunk in state.encode_chunks() {
             hasher.write(&chunk);
+            // All voters do this at once, so no quorum hides it.
+            if is_periodic {
+                sleep(start_time.elapsed()).await;
+                start_time = Instant::now();
+            }
             tokio::task::yield_now().await;
         }
         Ok(hasher.finish())
@@ -188,20 +195,25 @@ impl Replica {
     pub async fn run_comparisons(self: &Arc<Self>) -> Result<()> {
         let config = &self.context.config;
         let mut leadership = self.leadership.subscribe();
-        let mut comparison_time = Instant::now();
+        // Groups that start together do not repeat their comparisons together.
+        let choose_due_time = || {
+            let half_period = config.scrub_period / 2;
+            Instant::now() + half_period / 2 + self.context.environment.add_jitter(half_period)
+        };
+        let mut due_time = choose_due_time();
         loop {
             let term = leadership.wait_for(Option::is_some).await.map(|term| *term);
             let term = term.map_err(convert_raft_error)?;
             let voters = self.list_voters()?;
             let is_unverified =
                 |voter| self.find_verification(voter) == Some(Verification::Unverified);
-            if voters.iter().any(is_unverified) || comparison_time.elapsed() >= config.scrub_period
-            {
-                comparison_time = Instant::now();
+            let is_periodic = !voters.iter().any(is_unverified);
+            if !is_periodic || Instant::now() >= due_time {
+                due_time = choose_due_time();
                 tokio::select! {
                     biased;
                     _ = leadership.wait_for(|current| *current != term) => continue,
-                    () = self.compare_states(&voters) => {}
+                    () = self.compare_states(&voters, is_periodic) => {}
                 }
             }
             // The next replies of the voters carry their results.
@@ -238,11 +250,13 @@ impl Replica {
     }
 
     /// A voter whose request fails keeps its previous result.
-    async fn compare_states(self: &Arc<Self>, voters: &[Member]) {
+    async fn compare_states(self: &Arc<Self>, voters: &[Member], is_periodic: bool) {
         let id = self.context.environment.generate_u64();
         let starts = (voters.iter())
             .filter(|voter| self.find_verification(voter).is_some())
-            .map(|voter| Participant::begin_comparison(self, voter, id));
+            .map(|voter| {
+                Participant::begin_comparison(self, voter, BeginComparison { id, is_periodic })
+            });
         let participants = Vec::from_iter(join_all(starts).await.into_iter().flatten());
         let positions = participants.iter().map(|participant| participant.position);
         let position = positions.max().flatten();
@@ -291,12 +305,16 @@ struct Participant {
 }
 
 impl Participant {
-    async fn begin_comparison(leader: &Arc<Replica>, voter: &Member, id: u64) -> Result<Self> {
+    async fn begin_comparison(
+        leader: &Arc<Replica>,
+        voter: &Member,
+        request: BeginComparison,
+    ) -> Result<Self> {
         let connection = PeerConnection {
             replica: leader.clone(),
             target: voter.clone(),
         };
-        let request = BeginComparison { id };
+        let id = request.id;
         let (position, verification) = match connection.is_local() {
             true => leader.begin_comparison(request)?,
             false => connection.call_with_term_timeout(request).await?,

@@ -189,13 +189,13 @@ impl<S: StateMachine> Group<S> {
         self.replica.context.delays.is_unreachable()
     }
 
-    /// Returns once `command` is durable on a majority and applied here.
+    /// Returns once `command` is confirmed (see `rejoin::quorum`) and applied here.
     ///
     /// After `NotLeader` the command may still be applied, but before any command of a later term.
     /// After any other error it was not appended. `Unavailable` means that the log is waiting for a
     /// snapshot or another leader, and `NoSpace` that no majority has space.
     pub async fn propose(&self, command: S::Command) -> Result<S::Response> {
-        let command = codec::encode(&command);
+        let (proposal_time, command) = (Instant::now(), codec::encode(&command));
         let context = &self.replica.context;
         let size_bytes = command.len() as u64 + PROPOSAL_OVERHEAD_BYTES;
         let limit_bytes = context
@@ -218,7 +218,10 @@ impl<S: StateMachine> Group<S> {
                 .map_err(convert_raft_error)?;
             self.replica.check_command_space(size_bytes)?;
             let command = EncodedCommand(command.into());
-            let response = self.proposals.commit_command(term, command).await;
+            let response = self
+                .proposals
+                .commit_command(term, command, proposal_time)
+                .await;
             response.ok_or_else(|| self.replica.create_not_leader_error())
         });
         let response = written.await?.downcast();
@@ -377,7 +380,7 @@ impl<S: StateMachine> GroupRegistry for GroupSet<S> {
 
     fn add_group(&self, replica: Arc<Replica>, raft: Raft, adapter: RaftAdapter) {
         let group = Arc::new(Group {
-            proposals: ProposalQueue::new(raft.clone()),
+            proposals: ProposalQueue::new(raft.clone(), replica.clone()),
             replica,
             raft,
             adapter,

@@ -24,6 +24,7 @@ mod replacement;
 mod replica;
 mod restore;
 mod scrub;
+mod slow_commits;
 mod snapshots;
 mod state_machine;
 mod store;

@@ -126,6 +126,8 @@ pub(crate) struct MeasureRoundTrip;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct BeginComparison {
     pub id: u64,
+    /// Whether all voters are verified, so that nothing waits for the result.
+    pub is_periodic: bool,
 }
 
 /// Asks for the digest of the state after the committed entry at `position`.

@@ -17,6 +17,7 @@ use crate::election::ElectionTimer;
 use crate::host::HostContext;
 use crate::messages::{Append, AppendReply, PollReplica, ReplicaReport, RequestVote};
 use crate::rejoin::{ApplyGate, Floor};
+use crate::slow_commits::CommitHistory;
 use crate::snapshots::IncomingSnapshot;
 use crate::state_machine::RaftAdapter;
 use crate::store::{Generations, RaftLog, StoreError};
@@ -40,6 +41,7 @@ pub(crate) struct Replica {
     /// Whether the replica cannot rejoin without the answer of a silent node, however long that takes.
     pub is_blocked: AtomicBool,
     pub apply_gate: Arc<ApplyGate>,
+    pub commit_history: CommitHistory,
     /// The peers to poll while the log is empty, learned from incoming messages.
     pub membership_hint: watch::Sender<Membership>,
     pub contacts: Mutex<Contacts>,
@@ -85,6 +87,7 @@ impl Replica {
             floor: Mutex::default(),
             is_blocked: AtomicBool::new(false),
             apply_gate: Arc::default(),
+            commit_history: CommitHistory::default(),
             membership_hint: watch::Sender::default(),
             contacts: Mutex::new(Contacts::new(
                 context.environment.clone(),

@@ -146,6 +146,7 @@ impl Replica {
                     state.confirmed = state.confirmed.max(confirmer.confirmed);
                     state.released = state.released.max(confirmer.released);
                     wake_time = confirmer.wake_time;
+                    (self.commit_history).record_positions(committed, state.confirmed);
                 }
             }
             (self.apply_gate.0).send_if_modified(|known| std::mem::replace(known, state) != state);

@@ -17,6 +17,7 @@ mod generations;
 mod mark;
 mod min_map_term;
 mod node_record;
+mod pacing;
 mod raft_log;
 mod record;
 mod replay;
@@ -29,7 +30,7 @@ mod tombstones;
 mod writer;
 mod zones;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -154,6 +155,8 @@ struct StoreState {
     io_start_time: Option<Instant>,
     /// The service times of the last two frames or probes.
     io_durations: [Duration; 2],
+    /// The last batches that took longer than a plain flush, oldest first.
+    slow_batches: VecDeque<writer::BatchTimes>,
 }
 
 impl StoreState {

@@ -3,21 +3,26 @@
 //! A snapshot exists after a crash only if a replica header in the log names it. Its zones are
 //! released when the last [`SnapshotFile`] handle is dropped, so a transfer outlives a replacement.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::ZoneId;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
 
 use super::StoreError;
 use super::frame::{FrameHeader, FrameKind, FrameReader, Position, encode_frame};
 use super::zones::ZonePool;
 
-/// Bounds the snapshot data that a flush of the log has to wait for.
-const FLUSH_INTERVAL_BYTES: u64 = 8 << 20;
-/// The time of that data and two seeks on the inner zones of a hard disk.
+/// Frames are written once they have this size, whose transfer takes about as long as two seeks.
+const TURN_BYTES: usize = 4 << 20;
+/// A turn starts no further write after this time.
+const MAX_TURN_DURATION: Duration = Duration::from_millis(40);
+/// The time of one turn and of the seek back to the log, on the inner zones of a hard disk.
 pub const MAX_COMMIT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -93,7 +98,7 @@ pub struct SnapshotWriter {
     file: Arc<SnapshotFile>,
     /// Free bytes that the snapshot leaves to the log.
     reserve_bytes: u64,
-    unflushed_bytes: u64,
+    unwritten_frames: VecDeque<(Position, Bytes)>,
 }
 
 impl SnapshotWriter {
@@ -101,29 +106,43 @@ impl SnapshotWriter {
         Self {
             file,
             reserve_bytes,
-            unflushed_bytes: 0,
+            unwritten_frames: VecDeque::new(),
         }
     }
 
-    /// Issues one write at a time, so that a log commit waits for at most one of them.
     pub async fn write_chunk(&mut self, mut chunk: &[u8]) -> Result<(), StoreError> {
         let mut is_first = true;
         while is_first || !chunk.is_empty() {
-            let (position, frame) = self.encode_next_frame(&mut chunk, is_first)?;
+            let frame = self.encode_next_frame(&mut chunk, is_first)?;
             is_first = false;
-            self.unflushed_bytes += frame.len() as u64;
-            let pool = &self.file.pool;
-            let guard = pool.write_lock.lock().await;
-            pool.get_device()?
-                .write(position.zone, position.offset_bytes, vec![frame])
-                .await?;
-            if self.unflushed_bytes >= FLUSH_INTERVAL_BYTES {
-                self.unflushed_bytes = 0;
-                pool.get_device()?.flush().await?;
+            self.unwritten_frames.push_back(frame);
+            let sizes_bytes = self.unwritten_frames.iter().map(|(_, frame)| frame.len());
+            if sizes_bytes.sum::<usize>() >= TURN_BYTES {
+                self.write_frames().await?;
             }
-            drop(guard);
             // An in-memory drive never blocks.
             tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Writes and flushes the unwritten frames. A commit waits for at most one turn of that.
+    async fn write_frames(&mut self) -> Result<(), StoreError> {
+        let (pool, frames) = (&self.file.pool, &mut self.unwritten_frames);
+        while !frames.is_empty() {
+            let turn = async {
+                let _guard = pool.write_lock.lock().await;
+                let deadline = Instant::now() + MAX_TURN_DURATION;
+                while let Some((position, frame)) = frames.pop_front() {
+                    let Position { zone, offset_bytes } = position;
+                    (pool.get_device()?.write(zone, offset_bytes, vec![frame])).await?;
+                    if Instant::now() >= deadline {
+                        break;
+                    }
+                }
+                Ok::<_, StoreError>(pool.get_device()?.flush().await?)
+            };
+            pool.pacer.run_turn(turn).await?;
         }
         Ok(())
     }
@@ -133,7 +152,7 @@ impl SnapshotWriter {
         &self,
         chunk: &mut &[u8],
         is_first: bool,
-    ) -> Result<(Position, bytes::Bytes), StoreError> {
+    ) -> Result<(Position, Bytes), StoreError> {
         let pool = &self.file.pool;
         let mut layout = self.file.layout.lock();
         if layout
@@ -170,7 +189,8 @@ impl SnapshotWriter {
     }
 
     /// Makes the snapshot durable.
-    pub async fn finish_snapshot(self) -> Result<Arc<SnapshotFile>, StoreError> {
+    pub async fn finish_snapshot(mut self) -> Result<Arc<SnapshotFile>, StoreError> {
+        self.write_frames().await?;
         let pool = &self.file.pool;
         let last_zone = self.file.layout.lock().zones.last().copied();
         if let Some((zone, _)) = last_zone {

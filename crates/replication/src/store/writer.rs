@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::time::Duration;
 
 use shinglefs_protocol::ZoneId;
 use shinglefs_zone::{IDLE_PROBE_INTERVAL, probe_drive};
@@ -15,11 +16,57 @@ use tokio::time::{Instant, timeout};
 use super::frame::{FrameHeader, FrameKind, Position, encode_frame};
 use super::record::Record;
 use super::{Store, StoreError, StoreState};
+use crate::slow_commits::SLOW_COMMIT_DURATION;
 
 /// Relocated bytes per batch, beyond the batch's own size. Bounds the latency that reclamation adds.
 const RELOCATION_STEP_BYTES: u64 = 128 << 10;
 /// Entries that one batch examines for relocation. Bounds the time that the store is locked.
 const RELOCATION_SCAN_COUNT: usize = 8 << 10;
+/// Exceeds a flush without a seek.
+const SLOW_BATCH_DURATION: Duration = Duration::from_millis(10);
+const MAX_SLOW_BATCH_COUNT: usize = 64;
+
+pub struct BatchTimes {
+    end_time: Instant,
+    /// The wait for a snapshot's writes.
+    lock_duration: Duration,
+    /// The writes and their flushes.
+    flush_duration: Duration,
+}
+
+impl Store {
+    /// Returns the wait for the drive's lock and the flush time of the slowest batch that has ended
+    /// since `start_time`. Both are zero if none took [`SLOW_BATCH_DURATION`].
+    pub fn find_slowest_batch(&self, start_time: Instant) -> (Duration, Duration) {
+        let state = self.state.lock();
+        (state.slow_batches.iter())
+            .filter(|batch| batch.end_time >= start_time)
+            .map(|batch| (batch.lock_duration, batch.flush_duration))
+            .max_by_key(|(lock_duration, flush_duration)| *lock_duration + *flush_duration)
+            .unwrap_or_default()
+    }
+
+    fn record_batch(&self, number: u64, start_time: Instant, lock_time: Instant) {
+        let (mut state, end_time) = (self.state.lock(), Instant::now());
+        state.durable_batch_count = number + 1;
+        let (lock_duration, flush_duration) = (lock_time - start_time, end_time - lock_time);
+        if end_time - start_time >= SLOW_BATCH_DURATION {
+            if state.slow_batches.len() == MAX_SLOW_BATCH_COUNT {
+                state.slow_batches.pop_front();
+            }
+            state.slow_batches.push_back(BatchTimes {
+                end_time,
+                lock_duration,
+                flush_duration,
+            });
+        }
+        drop(state);
+        if end_time - start_time >= SLOW_COMMIT_DURATION {
+            let (lock_ms, flush_ms) = (lock_duration.as_millis(), flush_duration.as_millis());
+            tracing::info!(lock_ms, flush_ms, "slow flush of the Raft log");
+        }
+    }
+}
 
 pub struct LogZone {
     pub zone: ZoneId,
@@ -123,7 +170,10 @@ impl LogWriter {
 
     pub async fn write_batch(&mut self, store: &Store) -> Result<(), StoreError> {
         // Records that arrive while a snapshot holds the drive still join this batch.
+        let start_time = Instant::now();
         let _guard = store.pool.write_lock.lock().await;
+        let lock_time = Instant::now();
+        store.pool.pacer.record_commit();
         let (batch, number, completions, is_oldest_zone_dead) = {
             let mut state = store.state.lock();
             let is_dead = self.should_reclaim(store, &state)
@@ -146,7 +196,7 @@ impl LogWriter {
             completion(result.clone());
         }
         result?;
-        store.state.lock().durable_batch_count = number + 1;
+        store.record_batch(number, start_time, lock_time);
         if is_oldest_zone_dead {
             let oldest = self.zones.pop_front().expect("the log has two zones");
             store.pool.reset_zone(oldest.zone).await?;

@@ -12,6 +12,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio_util::sync::CancellationToken;
 
 use super::StoreError;
+use super::pacing::Pacer;
 
 pub struct ZonePool {
     device: Arc<dyn ZonedDevice>,
@@ -23,6 +24,7 @@ pub struct ZonePool {
     /// Held from a write until its flush. A snapshot write between the two would add a seek and a
     /// transfer to the commit, and its bytes to the flush.
     pub write_lock: tokio::sync::Mutex<()>,
+    pub pacer: Pacer,
     empty_zones: Mutex<VecDeque<ZoneId>>,
     /// A permit is held until its zones are reset, because one of them may still be open.
     released_zones: Mutex<VecDeque<(Vec<ZoneId>, Option<OwnedSemaphorePermit>)>>,
@@ -37,6 +39,7 @@ impl ZonePool {
             label_zones: OnceLock::new(),
             stop: CancellationToken::new(),
             write_lock: tokio::sync::Mutex::default(),
+            pacer: Pacer::default(),
             empty_zones: Mutex::default(),
             released_zones: Mutex::default(),
             release_signal: Notify::new(),
@@ -107,7 +110,13 @@ impl ZonePool {
                 continue;
             };
             for zone in zones {
-                self.reset_zone(zone).await?;
+                let zone_count = self.device.geometry().zone_count as usize;
+                // Commands and snapshots may be waiting for the space.
+                if self.empty_zones.lock().len() < zone_count / 3 {
+                    self.reset_zone(zone).await?;
+                } else {
+                    self.pacer.run_turn(self.reset_zone(zone)).await?;
+                }
             }
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shinglefs_protocol::cluster::MetadataDriveFault;
 use shinglefs_protocol::{FileError, GroupId, NodeId, ShardId, ZoneId};
 use shinglefs_zone::{DeviceGeometry, Fault, ZoneCondition, ZonedDevice};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::*;
 
@@ -384,4 +384,35 @@ async fn logs_of_the_most_replicas_that_a_drive_accepts_never_fill_it() {
             .await;
         assert_eq!(cluster.processes[&0].host.find_drive_fault(), None);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_leaves_most_of_the_drive_time_to_commits() {
+    const STATE_BYTES: u64 = 56 << 20;
+    /// A chunk of 64 values is as large as a shard's.
+    const VALUE_BYTES: u64 = 14 << 10;
+    let geometry = DeviceGeometry {
+        zone_count: 256,
+        zone_size_bytes: 16 << 20,
+        max_open_zone_count: 128,
+    };
+    let mut cluster = Cluster::start_with_geometry(3, 1, geometry).await;
+    cluster.kill_node(0).await;
+    cluster.config.snapshot_log_bytes = STATE_BYTES;
+    cluster.start_node(0).await;
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
+    let mut commits = Vec::new();
+    while leader.get_status().snapshot_bytes == 0 {
+        let (key, start_time) = (commits.len() as u64, Instant::now());
+        let value = create_value(key, VALUE_BYTES as usize);
+        leader.propose((key, value)).await.unwrap();
+        commits.push(start_time.elapsed());
+    }
+    let max_duration = (commits.windows(17).map(|series| series.iter().sum())).max();
+    let max_duration: Duration = max_duration.unwrap();
+    // Without a snapshot, these 17 serial commits take 85 ms.
+    assert!(
+        max_duration < Duration::from_millis(200),
+        "{max_duration:?}"
+    );
 }

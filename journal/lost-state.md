@@ -130,4 +130,20 @@ A burst of bulk writes lets a small write pass once in 130 ms. So with two laggi
 A delegate keeps one mark for each group for ever, since it stays true, so nothing has to release it. The voters' marks are released only up to an entry of the present term that four voters hold.
 Two voters that are 40 ms late never reach the 50 ms after which marks are written, so the waits beyond 10 ms add up to that limit.
 
-The model check does not include delegates. The simulator's `commit_delegates` tests cover old drives beside late, blank and dead delegates.
+`two_lagging_voters_add_one_flush_to_the_commits_of_a_checkpoint` makes 17 serial creates during a checkpoint on 20 nodes. These are simulated times of one seed, with flushes of 4 ms and steps of 1 ms. The first 100 ms of each fault precede the creates.
+
+| Voters | Median | Slowest |
+|---|---|---|
+| All work | 19 ms | 21 ms |
+| One is paused | 11 ms | 20 ms |
+| One flushes in 40 ms | 12 ms | 20 ms |
+| Two are paused | 19 ms | 30 ms |
+| Two flush in 40 ms | 23 ms | 80 ms |
+| Two flush in 400 ms | 23 ms | 36 ms |
+| Two and all delegates flush in 1 s, so each commit waits 50 ms and then for the data drives | 77 ms | 273 ms |
+
+The first row is the cluster's first checkpoint. Why its creates take longer than those of the second row was not examined.
+
+A delegation's first commit still waits for the data drives. In the last row's log, such waits took 250 to 400 ms while the burst ran.
+
+The model check does not include delegates. A seeded test of `Confirmer` delivers marks late and out of order across changes of leader, and fails with each of four mutations of its rules. The simulator's `commit_delegates` tests cover old drives beside late, blank and dead delegates.

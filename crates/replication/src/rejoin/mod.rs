@@ -17,6 +17,8 @@
 mod commit_marks;
 mod confirmation;
 mod confirmer;
+#[cfg(test)]
+mod confirmer_tests;
 mod delegates;
 mod driver;
 #[cfg(test)]

@@ -624,6 +624,23 @@ impl HealthCheck<'_> {
                 );
             }
         }
+        // Writers wait only once no segment is writable. A burst also takes the count this low for a moment.
+        if usage.is_below_lower_watermark()
+            && usage.sum_shards(|shard| shard.maintenance.reclaimable_zone_count) > 0
+        {
+            let (cause, action) = self.explain_space_wait();
+            let (count, target) = (
+                usage.writable_segment_count,
+                usage.target_writable_segment_count,
+            );
+            problems.add_problem(
+                Health::Healthy,
+                format!(
+                    "only {count} of a target of {target} segments are writable, because {cause}"
+                ),
+                action,
+            );
+        }
         if usage.capacity_bytes > 0 && usage.available_bytes() < MIN_HEALTHY_AVAILABLE_BYTES {
             problems.add_problem(Health::Degraded, "the cluster is full", action);
         } else if usage.capacity_bytes > 0 && !self.status.can_rebuild_largest_node {

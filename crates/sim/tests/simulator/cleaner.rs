@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shinglefs_client::Client;
+use shinglefs_protocol::cluster::ClusterStatus;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Stream};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, InodeId, ShardId};
@@ -18,7 +19,7 @@ use tokio::time::timeout;
 
 use crate::fixture::{
     STRIPE_BYTES, fill_cluster, get_log_level, get_path, get_seed, list_live_segments,
-    verify_files, write_files,
+    verify_files, wait_for_status, write_files,
 };
 
 /// Removes every file whose index is a multiple of `interval`, which empties no segment.
@@ -134,6 +135,32 @@ fn copy_that_starts_in_a_narrow_segment_keeps_the_reserve() {
             assert_eq!(write.await, Ok(Ok(())), "index={index}");
         }
     });
+}
+
+#[test]
+fn status_reports_a_cleaner_that_is_behind_before_a_writer_waits() {
+    let mut cluster = start_cluster(7, 12);
+    let mut lengths = fill_cluster(&mut cluster);
+    for host in &cluster.hosts[..12] {
+        host.drives[1].pending_faults.lock().extra_latency_ms = 100;
+    }
+    remove_files(&mut cluster, &mut lengths, 3);
+    let has_notice = |status: &ClusterStatus| {
+        let suffix = "segments are writable, because the cleaner is behind";
+        (status.problems.iter()).any(|problem| problem.description.ends_with(suffix))
+    };
+    let usage = wait_for_status(&mut cluster, has_notice).usage;
+    assert_eq!(
+        usage.sum_shards(|shard| shard.allocation.waiting_request_count),
+        0
+    );
+    for host in &cluster.hosts[..12] {
+        host.drives[1].pending_faults.lock().extra_latency_ms = 0;
+    }
+    let status = wait_for_status(&mut cluster, |status| {
+        status.usage.writable_segment_count >= status.usage.target_writable_segment_count
+    });
+    assert!(!has_notice(&status), "{:?}", status.problems);
 }
 
 #[test]

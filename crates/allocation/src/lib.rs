@@ -36,7 +36,7 @@ use tokio::time::Instant;
 pub use epoch::get_next_epoch;
 use placement::Placer;
 use pool::Pool;
-pub use task::{FenceTask, OpenTask, Task};
+pub use task::{FenceTask, OpenTask, ResumeTask, Task};
 
 /// While a shard lacks open-zone slots, each shard closes one segment per heartbeat.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
@@ -162,6 +162,13 @@ impl Allocator {
             }
             pool.segments
                 .finish_fence(task.layout.id, &results, context);
+        });
+    }
+
+    /// `layout` has the committed replacements of all of the task's columns. Without it, the segment is sealed.
+    pub fn finish_resume(&mut self, task: ResumeTask, layout: Option<SegmentLayout>) {
+        self.change_pool(task.stream, |pool, context| {
+            pool.segments.finish_resume(task.layout.id, layout, context)
         });
     }
 

@@ -1,14 +1,15 @@
 //! The soft state of one open segment: its next free block, its backlog and its condition.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::{ClusterMap, ClusterParameters, DriveHealth, NodeMode};
 use shinglefs_protocol::grant::GrantedStripe;
 use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream, StripeAddress};
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, LeaseEpoch, Result};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, LeaseEpoch, PARITY_COLUMN_COUNT, Result};
 use tokio::time::Instant;
 
-use crate::{Context, get_next_epoch};
+use crate::{Context, ResumeTask, get_next_epoch};
 
 /// A healthy drive completes an append within this time, even behind another shard's burst.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -16,6 +17,10 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// on a small cluster one node is in half of all open segments. Appends time out after as long.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(15);
 const FENCE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// After an append has failed on one drive, the cells in transit reach the others within this time.
+const FAILURE_FENCE_DELAY: Duration = Duration::from_millis(500);
+/// A segment is resumed only if at least one in this many of its blocks is unwritten.
+const MIN_RESUMED_TAIL_DIVISOR: u32 = 8;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long without a grant, a staging segment is sealed so that it can be converted. So is
 /// any segment while open-zone slots are scarce.
@@ -33,6 +38,8 @@ pub(crate) enum Phase {
     /// The lengths of the columns are unknown. A fence may start at the given time.
     Unfenced(Instant),
     Fencing,
+    /// Its [`ResumeTask`] is running.
+    Resuming,
     Writable,
     /// It takes no further stripe, and is sealed once its grants have ended.
     Closed,
@@ -70,6 +77,8 @@ pub(crate) struct OpenSegment {
     writable_time: Instant,
     /// A version of the map in which no column is unavailable.
     healthy_map_version: Option<u64>,
+    /// The unverified starts of its drives in the last map. `None` before the first.
+    start_ids: Option<BTreeSet<u64>>,
 }
 
 impl OpenSegment {
@@ -90,6 +99,7 @@ impl OpenSegment {
             progress_time: now,
             writable_time: now,
             healthy_map_version: None,
+            start_ids: None,
         }
     }
 
@@ -133,7 +143,7 @@ impl OpenSegment {
     }
 
     pub fn is_unused(&self, now: Instant) -> bool {
-        now >= self.use_time + IDLE_TIMEOUT
+        self.phase != Phase::Resuming && now >= self.use_time + IDLE_TIMEOUT
     }
 
     pub fn is_evictable(&self, now: Instant) -> bool {
@@ -198,11 +208,16 @@ impl OpenSegment {
     }
 
     /// Stops the grants until a fence, because a stripe may be missing from some columns.
-    pub fn require_fence(&mut self, now: Instant) {
+    pub fn require_fence(&mut self, start_time: Instant) {
         self.durable_block_count = self.granted_block_count;
         if self.phase == Phase::Writable {
-            self.phase = Phase::Unfenced(now);
+            self.phase = Phase::Unfenced(start_time);
         }
+    }
+
+    /// Like [`Self::require_fence`], after a drive has failed an append or has restarted.
+    pub fn record_drive_failure(&mut self, now: Instant) {
+        self.require_fence(now + FAILURE_FENCE_DELAY);
     }
 
     /// Raises the epoch and returns `true` if a fence is due.
@@ -218,24 +233,57 @@ impl OpenSegment {
         self.phase == Phase::Fencing
     }
 
-    pub fn finish_fence(&mut self, results: &[Result<u32>], context: &Context) {
-        let block_counts = Vec::from_iter(results.iter().flatten().copied());
-        let is_refused =
-            |result: &Result<u32>| result.as_ref().is_err_and(|error| !error.is_transient());
+    /// Returns a task if the segment can continue once the columns that are short or closed are replaced.
+    pub fn finish_fence(
+        &mut self,
+        stream: Stream,
+        results: &[Result<u32>],
+        context: &Context,
+    ) -> Option<ResumeTask> {
+        let block_count = results.iter().flatten().copied().max().unwrap_or(0);
+        let is_silent =
+            |result: &Result<u32>| result.as_ref().is_err_and(|error| error.is_transient());
+        let columns = (0..).zip(results).filter_map(|(column, result)| {
+            (*result != Ok(block_count) && !is_silent(result)).then_some(column)
+        });
+        let columns = Vec::from_iter(columns);
         let column_block_count = context.placer.map.parameters.column_block_count();
+        let tail_block_count = column_block_count.saturating_sub(block_count);
+        // A staging segment is converted soon, and an empty one is freed without a copy.
+        let is_resumable = columns.len() <= PARITY_COLUMN_COUNT
+            && stream != Stream::Staging
+            && block_count > 0
+            && tail_block_count >= column_block_count / MIN_RESUMED_TAIL_DIVISOR;
         if self.phase != Phase::Fencing
-            || results.iter().any(is_refused)
-            || block_counts
-                .iter()
-                .any(|&count| count != block_counts[0] || count >= column_block_count)
+            || tail_block_count == 0
+            || !columns.is_empty() && !is_resumable
         {
             self.close();
-        } else if block_counts.len() < results.len() {
+        } else if results.iter().any(is_silent) {
             self.phase = Phase::Unfenced(context.now + FENCE_RETRY_INTERVAL);
-        } else {
+        } else if columns.is_empty() {
             (self.phase, self.gap_end_block) = (Phase::Writable, 0);
-            (self.granted_block_count, self.durable_block_count) =
-                (block_counts[0], block_counts[0]);
+            (self.granted_block_count, self.durable_block_count) = (block_count, block_count);
+        } else {
+            self.phase = Phase::Resuming;
+            return Some(ResumeTask {
+                stream,
+                layout: self.layout.clone(),
+                columns,
+                block_count,
+            });
+        }
+        None
+    }
+
+    /// A further fence then finds that all columns have the same length (I6).
+    pub fn finish_resume(&mut self, layout: Option<SegmentLayout>, now: Instant) {
+        match layout.filter(|_| self.phase == Phase::Resuming) {
+            Some(layout) => {
+                (self.layout, self.phase) = (layout, Phase::Unfenced(now));
+                (self.writable_time, self.use_time) = (now, now);
+            }
+            None => self.close(),
         }
     }
 
@@ -257,19 +305,29 @@ impl OpenSegment {
             Condition::Healthy
         };
         if self.healthy_map_version != Some(placer.map.version) {
-            self.check_drives(&placer.map);
+            self.check_drives(&placer.map, now);
         }
         if now >= self.progress_time + OUTAGE_TIMEOUT {
             self.require_fence(now);
         }
-        if self.phase == Phase::Writable && self.condition != Condition::Unavailable {
+        if matches!(self.phase, Phase::Writable | Phase::Resuming)
+            && self.condition != Condition::Unavailable
+        {
             self.writable_time = now;
         } else if now >= self.writable_time + OUTAGE_TIMEOUT {
             self.close();
         }
     }
 
-    fn check_drives(&mut self, map: &ClusterMap) {
+    fn check_drives(&mut self, map: &ClusterMap, now: Instant) {
+        // A restart closes the drive's zones, and its verification waits until no open segment has one.
+        let start_ids = (self.layout.list_drives())
+            .filter_map(|drive| map.drives.get(&drive)?.unverified_start_id);
+        let start_ids = BTreeSet::from_iter(start_ids);
+        if (self.start_ids.as_ref()).is_some_and(|known_ids| !start_ids.is_subset(known_ids)) {
+            self.record_drive_failure(now);
+        }
+        self.start_ids = Some(start_ids);
         for drive in self.layout.list_drives() {
             let mode = map.find_drive_node(drive).map(|(_, node)| node.mode);
             match map.get_drive_health(drive) {

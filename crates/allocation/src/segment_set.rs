@@ -243,7 +243,10 @@ impl SegmentSet {
     }
 
     pub fn finish_fence(&mut self, id: SegmentId, results: &[Result<u32>], context: &mut Context) {
-        self.change_segment(id, |segment| segment.finish_fence(results, context));
+        let stream = self.stream;
+        let task =
+            self.change_segment(id, |segment| segment.finish_fence(stream, results, context));
+        context.tasks.extend(task.flatten().map(Task::Resume));
         if results.iter().any(Result::is_err) {
             self.update_conditions(context);
         }
@@ -254,6 +257,16 @@ impl SegmentSet {
         self.change_segment(address.segment, |segment| {
             segment.record_gap(address.first_block)
         });
+    }
+
+    pub fn finish_resume(
+        &mut self,
+        id: SegmentId,
+        layout: Option<SegmentLayout>,
+        context: &mut Context,
+    ) {
+        self.change_segment(id, |segment| segment.finish_resume(layout, context.now));
+        self.update_conditions(context);
     }
 
     pub fn has_grant(&self, id: GrantId) -> bool {
@@ -342,14 +355,12 @@ impl SegmentSet {
                 match event {
                     _ if epoch != segment.epoch => {}
                     // A drive that is this slow has accepted the blocks, so a fence would succeed.
-                    GrantEvent::Failed(Some((
-                        _,
-                        Error::Timeout { .. } | Error::Unavailable { .. },
-                    ))) => {
+                    GrantEvent::Failed(Some((_, Error::Timeout { .. }))) => {
                         segment.require_fence(now);
                         segment.close();
                     }
-                    GrantEvent::Failed(_) => segment.require_fence(now),
+                    GrantEvent::Failed(Some(_)) => segment.record_drive_failure(now),
+                    GrantEvent::Failed(None) => segment.require_fence(now),
                     _ => segment.record_durable_blocks(address.end_block(), now),
                 }
             });

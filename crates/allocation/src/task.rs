@@ -10,6 +10,7 @@ use shinglefs_protocol::{DriveId, LeaseEpoch, SegmentId};
 pub enum Task {
     Open(OpenTask),
     Fence(FenceTask),
+    Resume(ResumeTask),
     /// Finishes the zones of a segment that still accepts commits. It is repeated, so it may fail.
     FinishZones(SegmentLayout),
     Seal(Vec<SegmentId>),
@@ -35,4 +36,14 @@ pub struct FenceTask {
     pub stream: Stream,
     pub layout: SegmentLayout,
     pub epoch: LeaseEpoch,
+}
+
+/// Rebuilds the first `block_count` blocks of `columns` into zones that stay open. The other columns are
+/// fenced at that length. Ends with [`crate::Allocator::finish_resume`].
+#[derive(Debug)]
+pub struct ResumeTask {
+    pub stream: Stream,
+    pub layout: SegmentLayout,
+    pub columns: Vec<u8>,
+    pub block_count: u32,
 }

@@ -100,26 +100,20 @@ pub(crate) async fn append_stripe(
     let mut unsent_cells = FuturesUnordered::from_iter(cells.iter_mut().map(track_payload));
     let mut outstanding = BTreeSet::from_iter(layout.list_drives());
     let gap_notices = Arc::new(Notify::new());
-    let append_cell = async |(location, cell)| {
+    let append_cell = |(location, cell)| {
         let request = AppendBlocks {
             location,
             epoch,
             first_block,
             class,
         };
-        let drive = request.location.drive;
-        (
-            drive,
-            cluster
-                .call_drive_with_notices(
-                    drive,
-                    &request,
-                    cell,
-                    APPEND_TIMEOUT,
-                    Some(gap_notices.clone()),
-                )
-                .await,
-        )
+        let (cluster, notices) = (cluster.clone(), Some(gap_notices.clone()));
+        async move {
+            let drive = request.location.drive;
+            let call =
+                cluster.call_drive_with_notices(drive, &request, cell, APPEND_TIMEOUT, notices);
+            (drive, call.await)
+        }
     };
     let mut appends =
         FuturesUnordered::from_iter(std::iter::zip(layout.columns, cells).map(append_cell));
@@ -192,6 +186,8 @@ pub(crate) async fn append_stripe(
     };
     tracing::warn!(segment = %layout.id, %error, "append failed");
     guard.report_failure(drive, error);
+    // The segment can continue only if the other columns end at the same block.
+    tokio::spawn(appends.count());
     None
 }
 

@@ -159,6 +159,7 @@ impl Model {
                     let results = (0..task.layout.columns.len() as u32).map(Ok).collect();
                     self.allocator.finish_fence(task, results);
                 }
+                Task::Resume(task) => self.allocator.finish_resume(task, None),
                 Task::FinishZones(_) => {}
                 Task::Seal(segments) => self
                     .tables

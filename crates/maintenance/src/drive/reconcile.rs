@@ -17,6 +17,7 @@ use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, IoClass, ResetZone};
 use shinglefs_protocol::loss::ListAbsentZones;
 use shinglefs_protocol::maintenance::{AdoptColumn, FindOrphanZones, GetLossTime, ListedColumn};
+use shinglefs_protocol::segment::SegmentState;
 use shinglefs_protocol::worker::{ColumnReference, InspectColumns};
 use shinglefs_protocol::{Error, GroupId, NodeId, Result, ShardId, ZoneId};
 use shinglefs_storage::{DriveService, ZoneState, ZoneSummary};
@@ -35,6 +36,9 @@ const PASS_INTERVAL_PER_ZONE: Duration = Duration::from_millis(50);
 /// A pass asks every shard, so this bounds the requests per drive and second.
 const PASS_INTERVAL_PER_SHARD: Duration = Duration::from_secs(2);
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// After a restart, the shards get this long to resume or seal the open segments with a closed zone here.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(30);
+const RESUME_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const SHARD_CONCURRENCY: usize = 8;
 const MAX_ORPHAN_BATCH_LENGTH: usize = 1024;
 
@@ -57,6 +61,8 @@ struct Reconciler {
     silent_shard: Option<ShardId>,
     /// Zones in which the drive has met an error, and whose columns are not reported yet.
     damaged_zones: BTreeSet<ZoneId>,
+    /// When the current pass seals the segments that are neither resumed nor sealed.
+    resume_deadline: Instant,
 }
 
 /// Reconciles at once, whenever the drive or its node returns, after a medium error, and periodically.
@@ -70,6 +76,7 @@ pub async fn run_reconciliation(cluster: ClusterClient, node: NodeId, drive: Arc
         has_lost_writes: false,
         silent_shard: None,
         damaged_zones: BTreeSet::new(),
+        resume_deadline: Instant::now(),
     };
     let mut pass_time = Instant::now();
     loop {
@@ -189,7 +196,11 @@ impl Reconciler {
         }));
         recent_zones.extend(&self.partly_written_zones);
         let mut other_columns = Vec::new();
-        for column in &listing.columns {
+        // The open columns may have to wait for their shards.
+        let (sealed_columns, open_columns): (Vec<_>, Vec<_>) =
+            listing.columns.iter().partition(|column| column.is_sealed);
+        self.resume_deadline = Instant::now() + RESUME_TIMEOUT;
+        for column in sealed_columns.into_iter().chain(open_columns) {
             let zone = column.reference.location.zone;
             let summary = zones.get(&zone);
             let is_unremarkable = column.is_sealed
@@ -256,9 +267,9 @@ impl Reconciler {
         let mut reference = column.reference;
         if is_unverified && !column.is_sealed && !(is_open && has_header) {
             // Its writer could still commit stripes that the drive acknowledged and has lost since.
-            match seal_open_segment(&self.cluster, reference.segment).await {
-                Err(Error::UnknownSegment { .. }) => return Ok(()),
-                result => reference.committed_block_count = result?.committed_block_count,
+            match self.retire_column(reference).await? {
+                Some(block_count) => reference.committed_block_count = block_count,
+                None => return Ok(()),
             }
         }
         let may_have_header = has_header || is_written_but_unread(summary);
@@ -277,6 +288,30 @@ impl Reconciler {
         }
         self.unverified_zones.remove(&location.zone);
         Ok(())
+    }
+
+    /// Waits until no further commit can refer to the zone of `reference`. Returns its final committed
+    /// length, or `None` if the shard has freed the segment, or has verified and replaced the zone.
+    async fn retire_column(&self, reference: ColumnReference) -> Result<Option<u32>> {
+        loop {
+            let row = find_segment(&self.cluster, reference.segment).await?;
+            match row.filter(|row| row.layout.columns.contains(&reference.location)) {
+                None => return Ok(None),
+                Some(row) if row.state == SegmentState::Sealed => {
+                    return Ok(Some(row.committed_block_count));
+                }
+                Some(row)
+                    if row.state == SegmentState::Shared
+                        && Instant::now() < self.resume_deadline =>
+                {
+                    sleep(RESUME_POLL_INTERVAL).await
+                }
+                Some(_) => match seal_open_segment(&self.cluster, reference.segment).await {
+                    Err(Error::UnknownSegment { .. }) => return Ok(None),
+                    result => drop(result?),
+                },
+            }
+        }
     }
 
     /// Returns a term such that `shard` has lost no record of the zones from this term on.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::try_join;
-use shinglefs_protocol::drive::{AppendBlocks, FinishZone, IoClass};
+use shinglefs_protocol::drive::{AppendBlocks, IoClass};
 use shinglefs_protocol::loss::ColumnLoss;
 use shinglefs_protocol::worker::RebuildColumn;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, LeaseEpoch, Result};
@@ -13,6 +13,7 @@ use super::Worker;
 impl Worker {
     /// Appends only blocks that passed their writer's hashes (I9), and placeholders. Each cell is
     /// appended while the next one is read, so a task holds one cell outside the memory budget.
+    /// The zone stays open: the shard finishes it, unless its segment takes further stripes.
     pub async fn rebuild_column(
         &self,
         drive: &DriveService,
@@ -64,7 +65,6 @@ impl Worker {
             previous_cell = Some((first_block, blocks));
         }
         append_cell(previous_cell).await?;
-        drive.finish_zone(FinishZone { location }).await?;
         Ok(loss)
     }
 }

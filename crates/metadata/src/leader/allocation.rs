@@ -25,7 +25,7 @@ pub(super) type AllocatorChange = Box<dyn FnOnce(&mut Allocator) + Send>;
 
 impl ShardLeader {
     /// Queues `change` for the next batch. The queue is bounded by the requests and tasks in progress.
-    fn change_allocator(&self, change: impl FnOnce(&mut Allocator) + Send + 'static) {
+    pub(super) fn change_allocator(&self, change: impl FnOnce(&mut Allocator) + Send + 'static) {
         // It fails only after the end of the term.
         let _ = self.allocator_changes.send(Box::new(change));
     }
@@ -57,6 +57,7 @@ impl ShardLeader {
             match task {
                 Task::Open(task) => self.spawn_in_term(self.clone().open_segment(task)),
                 Task::Fence(task) => self.spawn_in_term(self.clone().fence_segment(task)),
+                Task::Resume(task) => self.spawn_in_term(self.clone().resume_segment(task)),
                 Task::FinishZones(layout) => self.spawn_in_term(self.clone().finish_zones(layout)),
                 Task::Seal(segments) => self.spawn_in_term(self.clone().seal_segments(segments)),
             }

@@ -233,6 +233,17 @@ impl ShardLeader {
             let reason = format!("{segment} is not sealed or has no column {column}");
             return Err(Error::InvalidRequest { reason });
         }
+        self.bind_column(&row, column, required_drive).await
+    }
+
+    /// Binds a zone that is pending until [`Self::replace_column`].
+    pub(super) async fn bind_column(
+        self: &Arc<Self>,
+        row: &Segment,
+        column: u8,
+        required_drive: Option<DriveId>,
+    ) -> Result<ColumnLocation> {
+        let segment = row.layout.id;
         if self.soft_state.lock().pending_columns.len() >= MAX_PENDING_COLUMN_COUNT {
             let reason = format!(
                 "{} has {MAX_PENDING_COLUMN_COUNT} pending columns",
@@ -243,7 +254,7 @@ impl ShardLeader {
         let (mut reason, mut excluded_drives) = (String::new(), Vec::new());
         for attempt_index in 0..MAX_BIND_ATTEMPT_COUNT {
             let placement =
-                create_placement_request(&self.cluster.get_map(), &row, column, &excluded_drives);
+                create_placement_request(&self.cluster.get_map(), row, column, &excluded_drives);
             let drive = match required_drive {
                 Some(drive) => drive,
                 None => {

@@ -28,6 +28,7 @@ mod quota_refusals;
 mod quotas;
 mod range_leases;
 mod reads;
+mod resume;
 mod sessions;
 mod trash;
 mod zone_tasks;

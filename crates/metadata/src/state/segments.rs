@@ -259,7 +259,8 @@ impl ShardState {
             .segments
             .get(&expected_layout.id)
             .is_some_and(|segment| {
-                segment.state == SegmentState::Sealed && segment.layout == *expected_layout
+                matches!(segment.state, SegmentState::Sealed | SegmentState::Shared)
+                    && segment.layout == *expected_layout
             });
         let source = expected_layout.columns.get(usize::from(column));
         let source = *source.filter(|_| is_expected).ok_or(Refusal::Outdated)?;
@@ -276,7 +277,9 @@ impl ShardState {
         if !self.segments[&expected_layout.id].is_zone_needed(source) {
             self.zone_tasks.insert(source, ZoneTask::Reset);
         }
-        self.zone_tasks.insert(destination, ZoneTask::Finish);
+        if self.segments[&expected_layout.id].state == SegmentState::Sealed {
+            self.zone_tasks.insert(destination, ZoneTask::Finish);
+        }
         Ok(())
     }
 }

@@ -42,13 +42,18 @@ fn pooled_segment_is_continued_after_short_pauses() {
 }
 
 #[test]
-fn pooled_segment_is_not_continued_after_a_power_loss() {
+fn pooled_segment_is_resumed_in_a_new_zone_after_a_power_loss() {
     let (mut cluster, node_index) = start_with_pooled_segment(2);
+    let old_location = list_live_segments(&mut cluster)[0].layout.columns[0];
     cluster.cut_power(node_index);
     cluster.run_for(SHORT_OUTAGE);
     cluster.start_node(node_index);
     cluster.run_for(Duration::from_secs(3));
-    assert_eq!(count_segments_after_write(&mut cluster), 2);
+    assert_eq!(count_segments_after_write(&mut cluster), 1);
+    assert_ne!(
+        list_live_segments(&mut cluster)[0].layout.columns[0],
+        old_location
+    );
 }
 
 #[test]

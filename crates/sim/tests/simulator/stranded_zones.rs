@@ -1,5 +1,7 @@
 //! Checkpoints beside unpaced churn on 12 nodes with timed drives, whose data does not fit on ten.
 
+mod resumed_segments;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -1,0 +1,102 @@
+//! Open segments that continue after a restart of their nodes, so that no tail is stranded (K22).
+
+use std::ops::Range;
+use std::time::Duration;
+
+use shinglefs_protocol::segment::{Segment, SegmentState, Stream};
+use shinglefs_sim::audit::Auditor;
+use shinglefs_sim::files::{generate_content, write_file};
+use shinglefs_sim::{Cluster, ClusterOptions};
+
+use crate::fixture::{
+    STRIPE_BYTES, find_drive, get_log_level, get_path, get_seed, list_column_nodes,
+    list_live_segments, verify_files, write_files,
+};
+
+fn start_cluster(seed: u64) -> Cluster {
+    let options = ClusterOptions {
+        shard_count: 1,
+        log_level: get_log_level(),
+        ..ClusterOptions::default()
+    };
+    Cluster::start(get_seed() + seed, options)
+}
+
+/// Returns the lengths of files of four stripes.
+fn list_lengths(indexes: Range<usize>) -> Vec<usize> {
+    Vec::from_iter(indexes.map(|index| 4 * STRIPE_BYTES - index))
+}
+
+fn list_bulk_segments(cluster: &mut Cluster) -> Vec<Segment> {
+    let mut segments = list_live_segments(cluster);
+    segments.retain(|segment| matches!(segment.stream, Stream::Bulk(_)));
+    segments
+}
+
+#[test]
+fn segment_takes_stripes_after_two_of_its_nodes_restart_during_a_write() {
+    let faults = [Cluster::kill_process, Cluster::cut_power];
+    for (seed, delay_ms) in (0..).zip([0, 3, 6, 9, 12, 200]) {
+        let mut cluster = start_cluster(seed);
+        write_files(&mut cluster, &list_lengths(0..2));
+        // The reader then has the old layout.
+        verify_files(&mut cluster, &list_lengths(0..2));
+        let (old, nodes) = (
+            list_bulk_segments(&mut cluster),
+            list_column_nodes(&mut cluster),
+        );
+        let length_bytes = list_lengths(2..3)[0];
+        let write = cluster.spawn_on_client(0, async move |client| {
+            let content = generate_content(length_bytes as u64, length_bytes);
+            write_file(&client, &get_path(length_bytes), &content).await
+        });
+        cluster.run_for(Duration::from_millis(delay_ms));
+        let nodes = [nodes[0], nodes[9]];
+        (nodes.iter()).for_each(|&node| faults[seed as usize % 2](&mut cluster, node));
+        cluster.run_for(Duration::from_secs(3));
+        nodes.iter().for_each(|&node| cluster.start_node(node));
+        assert_eq!(cluster.wait_for_task("a write", write), Ok(()));
+        cluster.run_on_admin(Auditor::wait_until_repaired);
+        // The segment that was opened during the outage is filled first.
+        write_files(&mut cluster, &list_lengths(3..50));
+        verify_files(&mut cluster, &list_lengths(0..50));
+
+        let segments = list_bulk_segments(&mut cluster);
+        let find_old = |segment: &&Segment| segment.layout.id == old[0].layout.id;
+        let segment = segments.iter().find(find_old).unwrap();
+        let is_full =
+            segment.committed_block_count == cluster.get_parameters().column_block_count();
+        // The first three files take 12 rows.
+        assert!(
+            is_full || segment.state == SegmentState::Shared && segment.committed_block_count > 12,
+            "seed {seed}: {segment:?}"
+        );
+        let report = cluster.run_on_admin(Auditor::check_filesystem);
+        assert!(
+            report.is_clean() && report.degraded_segment_count == 0,
+            "{report:?}"
+        );
+    }
+}
+
+#[test]
+fn segment_is_sealed_and_repaired_if_its_drive_returns_with_old_contents() {
+    let mut cluster = start_cluster(0);
+    write_files(&mut cluster, &list_lengths(0..2));
+    let old = list_bulk_segments(&mut cluster).remove(0);
+    let (location, node) = (old.layout.columns[0], list_column_nodes(&mut cluster)[0]);
+    let drive = find_drive(&cluster, location);
+    let snapshot = drive.take_snapshot();
+    write_files(&mut cluster, &list_lengths(2..4));
+    cluster.cut_power(node);
+    drive.restore_snapshot(&snapshot);
+    cluster.start_node(node);
+    cluster.run_on_admin(Auditor::wait_until_repaired);
+    let segment = list_bulk_segments(&mut cluster).remove(0);
+    assert_eq!(
+        (segment.layout.id, segment.state),
+        (old.layout.id, SegmentState::Sealed)
+    );
+    assert!(cluster.observer.get_event_count("ReportDamagedColumn") > 0);
+    verify_files(&mut cluster, &list_lengths(0..4));
+}

@@ -30,8 +30,8 @@ A file's attributes are leased with its commit only if a rename is predicted and
 The simulator's names differ between checkpoints, so its `standard` gains only the two lookups of the rename. A mount's first `standard` gains nothing, because it has seen no rename.
 At 2 ms, the gain is half of three round trips. The probable cause, not traced, is that a commit which arrives during a flush of the log waits for its end.
 
-A real mount sent 34 FUSE requests for each file below three directories, before and after. A renewal counts from its request, so it has ended when a commit takes over 50 ms:
-an unoptimized build on an overloaded host still sent 1.3 to 1.9 lookups for each file.
+A real mount sent 34 FUSE requests for each file below three directories, before and after. The first version counted a renewal from its request, so it had ended when a commit took over 50 ms:
+an unoptimized build on an overloaded host still sent 1.3 to 1.9 lookups for each file. After a mutation of over 10 ms, the leader now confirms its leadership again and returns that delay, which the mount adds.
 
 The stripe grant stays. It is outside the lock, where each of eight ranks waits for seven others anyway, and a grant needs the size of the data.
 

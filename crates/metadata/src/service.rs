@@ -15,6 +15,7 @@ use shinglefs_protocol::{Error, GroupId, Result, ShardId};
 use shinglefs_replication::{Group, GroupSet, ReplicaHost, Verification};
 use shinglefs_rpc::Router;
 use tokio::sync::SetOnce;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::state::{Change, Operation, RequestResult, ShardState};
@@ -139,8 +140,10 @@ impl MetadataService {
                     holder,
                     locations,
                 } = request.mutation;
+                let arrival_time = Instant::now();
                 let response = handle(leader.clone(), request.id, mutation).await?;
-                Ok((response, leader.look_up_after_mutation(holder, &locations)))
+                let lookups = leader.look_up_after_mutation(holder, &locations, arrival_time);
+                Ok((response, lookups.await))
             },
         );
     }

@@ -1,5 +1,7 @@
 //! Lookups that travel with a mutation, so that the kernel's next ones need no request.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +18,14 @@ const METHOD_OFFSET: u16 = 10_000;
 /// A directory, and a name in it.
 pub type Location = (InodeId, Bytes);
 
-/// One element for each location, which is `None` unless it is leased.
-pub type LookupResults = Leased<Vec<Option<LookUpResponse>>>;
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LookupResults {
+    /// One element for each location, which is `None` unless it is leased.
+    pub entries: Leased<Vec<Option<LookUpResponse>>>,
+    /// The shard has confirmed its leadership this long after the request's arrival, or later. The renewal
+    /// counts from then, so that it outlasts a slow commit.
+    pub delay: Duration,
+}
 
 /// After `mutation` has succeeded, the shard looks up `locations` and renews the leases of `holder`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The requests whose replies carry leases. Nothing that an intent is changing is leased.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use shinglefs_protocol::file::{
     Attributes, CreateLeasedFile, CreatedEntry, CreatedFile, DirectoryPage, FileKind,
@@ -13,7 +14,7 @@ use shinglefs_protocol::lookups::{Location, LookupResults, MAX_LOOKUP_COUNT};
 use shinglefs_protocol::range_lease::{EventBatch, LONG_POLL_HOLD_TIME};
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{InodeId, Result};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::leases::Grant;
 use super::{ShardLeader, SoftState};
@@ -21,6 +22,9 @@ use crate::state::{Operation, ReadScope, ShardState, is_directory};
 
 /// The largest file that a lookup also opens.
 const MAX_OPENED_FILE_BYTES: u64 = 1 << 20;
+
+/// A mutation that takes longer confirms the leadership again for its renewal, and waits this long for that.
+const MAX_RENEWAL_DELAY: Duration = Duration::from_millis(10);
 
 fn create_inode_grant(attributes: Attributes) -> Grant {
     Grant {
@@ -135,22 +139,29 @@ impl ShardLeader {
         })
     }
 
-    /// Call it after a mutation of the same request has committed. The mount counts the renewal from before
-    /// that commit, and so from before any later term.
-    pub(crate) fn look_up_after_mutation(
+    /// Call it after the mutation of a request from `arrival_time` has committed, which shows that no later
+    /// term had begun at that time.
+    pub(crate) async fn look_up_after_mutation(
         &self,
         holder: LeaseHolder,
         locations: &[Location],
+        arrival_time: Instant,
     ) -> Option<LookupResults> {
+        let mut delay = arrival_time.elapsed();
+        let confirm_leadership = || timeout(MAX_RENEWAL_DELAY, Box::pin(self.confirm_leadership()));
+        if delay < MAX_RENEWAL_DELAY || confirm_leadership().await != Ok(Ok(())) {
+            delay = Duration::ZERO;
+        }
         let resolve_names = |_: &mut SoftState, state: &ShardState| {
             let locations = locations.iter().take(MAX_LOOKUP_COUNT);
             Ok(Vec::from_iter(locations.map(|(parent, name)| {
                 resolve_name(state, *parent, name).ok()
             })))
         };
-        (self.leases)
+        let entries = (self.leases)
             .read_and_grant_each(holder, || self.read_settled(resolve_names))
-            .ok()
+            .ok()?;
+        Some(LookupResults { entries, delay })
     }
 
     pub(crate) async fn create_leased_file(

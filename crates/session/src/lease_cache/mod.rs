@@ -1,7 +1,7 @@
 //! The entries, attributes and listings that a mount has leased. It does no I/O.
 //!
 //! Invariants:
-//! - Leases and renewals are counted from before their request was sent, so they end here first.
+//! - Leases and renewals are counted from before the shard granted them, so they end here first.
 //! - A renewal counts only once its recalls are applied, and a reply that a later recall has
 //!   overtaken is not cached.
 //! - A shard does not wait for the leases that a mutation implies to its own sender. So a local
@@ -132,6 +132,15 @@ impl LeaseCache {
             clock_time: self.clock.get_time(),
             start_time: Instant::now(),
         }
+    }
+
+    /// Makes the leases of `request` count from `delay` after its start, which the shard has measured.
+    pub fn postpone_request(&self, mut request: LeaseRequest, delay: Duration) -> LeaseRequest {
+        // A suspend stops this clock, which may also run 2% slower than the shard's.
+        if (self.environment).is_lease_valid(request.start_time, Duration::MAX) {
+            request.start_time += (delay - delay / 50).min(request.start_time.elapsed());
+        }
+        request
     }
 
     /// Returns the position to acknowledge.

@@ -97,6 +97,30 @@ async fn renewal_is_counted_from_request_start() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn renewal_excludes_delay_in_shard_unless_host_was_suspended() {
+    let second = Duration::from_secs(1);
+    for (delay, suspend_duration, expected) in [
+        (second, Duration::ZERO, true),
+        (second / 2, Duration::ZERO, false),
+        (second, second, false),
+    ] {
+        let (sender, receiver) = tokio::sync::watch::channel(Duration::ZERO);
+        let environment = Environment::from_seed(1).with_suspend_clock(move || *receiver.borrow());
+        let mut cache = LeaseCache::new(environment);
+        let request = cache.begin_request(SHARD);
+        advance(second / 4).await;
+        sender.send_replace(suspend_duration);
+        cache.environment.get_resume_time();
+        advance(3 * second / 4).await;
+        let request = cache.postpone_request(request, delay);
+        assert_eq!(
+            apply_reply(&mut cache, request, create_recalls(1, 0, 0)),
+            expected
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn renewal_restores_a_lease_unless_it_has_a_recall_a_gap_or_a_new_term() {
     for (recalls, expected) in [
         (create_recalls(1, 0, 0), true),

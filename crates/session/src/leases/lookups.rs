@@ -48,12 +48,13 @@ impl<'a> PendingLookups<'a> {
 
     /// Returns the response of the mutation.
     fn cache_results<T>(self, (response, results): (T, Option<LookupResults>)) -> T {
-        let Some(results) = results else {
+        let Some(LookupResults { entries, delay }) = results else {
             return response;
         };
         let mut cache = self.leases.holder.cache.lock();
-        if let Some(lease) = cache.apply_renewal(self.request, &results) {
-            for (location, result) in self.locations.into_iter().zip(results.value) {
+        let request = cache.postpone_request(self.request, delay);
+        if let Some(lease) = cache.apply_renewal(request, &entries) {
+            for (location, result) in self.locations.into_iter().zip(entries.value) {
                 if let Some(found) = result {
                     cache.insert_entry(lease, location, &found, &self.guard.keys);
                 }

@@ -4,16 +4,22 @@ use futures::FutureExt;
 use shinglefs_client::{Access, Client, WritePosition};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{RenameEntry, RenameMode, SetAttributes};
+use shinglefs_protocol::lease::RENEWAL_DURATION;
 use shinglefs_sim::files::{create_path, describe_inode, find_inode, write_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
+use shinglefs_zone::TimingModel;
 
 const PARENT: InodeId = InodeId::ROOT;
 
-/// Each call must end within a renewal.
+/// Each commit takes longer than a renewal lasts.
 fn start_cluster() -> Cluster {
     let options = ClusterOptions {
         max_network_latency_ms: 0,
         max_drive_latency_ms: 0,
+        metadata_drive_timing: Some(TimingModel {
+            command_time: RENEWAL_DURATION,
+            ..TimingModel::for_hard_disk(1)
+        }),
         ..ClusterOptions::default()
     };
     Cluster::start(1, options)

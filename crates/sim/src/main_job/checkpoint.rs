@@ -5,9 +5,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use shinglefs_client::{Access, Client, WritePosition};
+use shinglefs_client::{Access, Client, File, WritePosition};
 use shinglefs_protocol::cluster::ClusterStatus;
-use shinglefs_protocol::file::{RenameEntry, RenameMode};
+use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
 use shinglefs_protocol::{InodeId, Result, ShardId};
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
@@ -92,6 +92,7 @@ struct Rank {
     directory_lock: Arc<Mutex<()>>,
     index: usize,
     file_count: usize,
+    has_unnamed_files: bool,
 }
 
 impl Rank {
@@ -105,15 +106,59 @@ impl Rank {
         resolve_path(&self.client, &[PARENT_NAME, &number.to_string()]).await
     }
 
+    async fn create_file(&self, directory: InodeId, id: u64) -> Result<File> {
+        let client = &self.client;
+        if self.has_unnamed_files {
+            let new_inode = describe_inode(&create_path(directory, ""));
+            let file = client.create_file(new_inode, Access::ReadWrite).await?;
+            // The kernel checks the permissions, and Python calls `fstat`.
+            for _ in 0..2 {
+                (client.get_attributes(file.get_cached_attributes().inode)).await?;
+            }
+            return Ok(file);
+        }
+        let path = create_path(directory, format!("{id}.tmp"));
+        let _guard = self.directory_lock.lock().await;
+        assert_eq!(find_inode(client, &path).await?, None);
+        (client.create_file(describe_inode(&path), Access::ReadWrite)).await
+    }
+
+    async fn publish_file(&self, file: File, number: usize, id: u64) -> Result<()> {
+        let client = &self.client;
+        if self.has_unnamed_files {
+            let (parent, name) = create_path(self.resolve_directory(number).await?, id);
+            let inode = file.get_cached_attributes().inode;
+            client
+                .create_link(CreateLink {
+                    parent,
+                    name,
+                    inode,
+                })
+                .await?;
+            return file.close().await;
+        }
+        file.close().await?;
+        let directory = self.resolve_directory(number).await?;
+        let source = create_path(directory, format!("{id}.tmp"));
+        let target = create_path(directory, id);
+        let _guard = self.directory_lock.lock().await;
+        assert!(find_inode(client, &source).await?.is_some());
+        assert_eq!(find_inode(client, &target).await?, None);
+        let rename = RenameEntry {
+            source_parent: directory,
+            source_name: source.1,
+            target_parent: directory,
+            target_name: target.1,
+            mode: RenameMode::Replace,
+        };
+        client.rename_entry(rename).await
+    }
+
     async fn save_files(&self, number: usize) -> Result<[u64; 4]> {
-        let (client, mut times_ms) = (&self.client, [0; 4]);
+        let mut times_ms = [0; 4];
         for id in self.list_files(number) {
             let directory = self.resolve_directory(number).await?;
-            let source = create_path(directory, format!("{id}.tmp"));
-            let guard = self.directory_lock.lock().await;
-            assert_eq!(find_inode(client, &source).await?, None);
-            let file = (client.create_file(describe_inode(&source), Access::ReadWrite)).await?;
-            drop(guard);
+            let file = self.create_file(directory, id).await?;
             times_ms[0] = self.observer.get_time_ms();
             let content = generate_content(id, RANK_BYTES / self.file_count);
             for (offset, data) in (0..).step_by(WRITE_BYTES).zip(content.chunks(WRITE_BYTES)) {
@@ -122,19 +167,7 @@ impl Rank {
             times_ms[1] = self.observer.get_time_ms();
             file.sync_data().await?;
             times_ms[2] = self.observer.get_time_ms();
-            file.close().await?;
-            let target = create_path(self.resolve_directory(number).await?, id);
-            let _guard = self.directory_lock.lock().await;
-            assert!(find_inode(client, &source).await?.is_some());
-            assert_eq!(find_inode(client, &target).await?, None);
-            let rename = RenameEntry {
-                source_parent: directory,
-                source_name: source.1,
-                target_parent: directory,
-                target_name: target.1,
-                mode: RenameMode::Replace,
-            };
-            client.rename_entry(rename).await?;
+            self.publish_file(file, number, id).await?;
             times_ms[3] = self.observer.get_time_ms();
         }
         Ok(times_ms)
@@ -177,6 +210,7 @@ impl MainJob {
                         directory_lock: directory_lock.clone(),
                         index: mount * options.ranks_per_mount + index,
                         file_count: options.files_per_rank,
+                        has_unnamed_files: options.has_unnamed_files,
                     })
                 }));
                 async { ranks.await.expect("a rank's call") }

@@ -48,6 +48,9 @@ pub struct MainJobOptions {
     /// The files into which a rank divides its bytes.
     #[arg(long, default_value_t = 1, value_parser = parse_count(1))]
     pub files_per_rank: usize,
+    /// Saves each file as the Python package does, without the directory's lock.
+    #[arg(long = "unnamed-files")]
+    pub has_unnamed_files: bool,
     /// The further mounts that share the readers and the churn. 0 disables both.
     #[arg(long = "background-mounts", default_value_t = 6)]
     pub background_mount_count: usize,

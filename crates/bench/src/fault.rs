@@ -13,8 +13,9 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use shinglefs_protocol::InodeId;
 
-use crate::admin::{ClusterStatus, DriveFault};
+use crate::admin::{Admin, ClusterStatus, DriveFault};
 use crate::checkpoint_store::StartHook;
+use crate::harness::Harness;
 use crate::local_cluster::LocalCluster;
 use crate::parallel::{StopFlag, run_threads};
 use crate::settings::{Settings, SetupArguments, parse_seconds};
@@ -23,6 +24,7 @@ use crate::shape::sample_log_uniform;
 const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_FLAP_PERIOD: Duration = Duration::from_millis(100);
 const MAX_FLAP_PERIOD: Duration = Duration::from_secs(10);
+const MAX_LEAD_MS: u64 = 3000;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 enum FaultKind {
@@ -36,6 +38,22 @@ enum FaultKind {
     SlowMetadata,
     /// Pause the node for half of each period, from before the barrier
     Flap,
+    /// Fail the node's first data drive
+    DeadDrive,
+    /// Fail the node's metadata drive
+    DeadMetadata,
+    /// Block the node's traffic with all mounts and nodes
+    Partition,
+    /// Block its traffic with the mounts
+    PartitionMounts,
+    /// Block its traffic with the other nodes
+    PartitionNodes,
+    /// Block all of it for half of each period
+    FlapLink,
+    /// Delay what the node receives
+    SlowLink,
+    /// Drop packets that the node receives
+    LossyLink,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
@@ -84,6 +102,18 @@ pub struct FaultArguments {
     /// Period of a flapping node [default: random, from 0.1 to 10]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, requires = "kinds")]
     fault_period: Option<Duration>,
+    /// Delay of a slow link [default: random, from 6 to 800]
+    #[arg(long, value_name = "MILLISECONDS", requires = "kinds")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=60_000))]
+    fault_delay_ms: Option<u16>,
+    /// Loss of a lossy link [default: random, from 1 to 30]
+    #[arg(long, value_name = "PERCENT", requires = "kinds")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=90))]
+    fault_loss: Option<u8>,
+    /// Lengthen every round trip by this much, in all rounds
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u16).range(..=1000))]
+    round_trip_ms: u16,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -102,6 +132,20 @@ enum Fault {
         period_ms: u64,
         lead_ms: u64,
     },
+    DeadDrive,
+    DeadMetadata,
+    Partition,
+    PartitionMounts,
+    PartitionNodes,
+    FlapLink {
+        period_ms: u64,
+    },
+    SlowLink {
+        delay_ms: u16,
+    },
+    LossyLink {
+        percent: u8,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -111,6 +155,12 @@ pub struct NodeFault {
     node: usize,
     is_shard_leader: bool,
     is_map_leader: bool,
+    /// For a fault of a link or a dead drive: see [`Self::get_lead`].
+    #[serde(skip)]
+    lead_ms: Option<u64>,
+    /// The delay that the node's link has without the fault.
+    #[serde(skip)]
+    round_trip_ms: u16,
 }
 
 impl fmt::Display for NodeFault {
@@ -121,11 +171,20 @@ impl fmt::Display for NodeFault {
             (false, true) => " (map leader)",
             (false, false) => "",
         };
-        write!(formatter, "{:?} on node {}{role}", self.fault, self.node)
+        write!(formatter, "{:?} on node {}{role}", self.fault, self.node)?;
+        (self.get_lead()).map_or(Ok(()), |lead| write!(formatter, " {lead:?} earlier"))
     }
 }
 
 impl FaultArguments {
+    /// Applies `--round-trip-ms` to all nodes.
+    pub fn set_round_trip(&self, harness: &Harness) -> Result<()> {
+        match self.round_trip_ms {
+            0 => Ok(()),
+            delay_ms => set_link_fault(harness.require_cluster()?.admin(), delay_ms, Vec::new()),
+        }
+    }
+
     /// Returns the numbers of the rounds that get faults.
     pub fn list_faulty_rounds(
         &self,
@@ -133,6 +192,11 @@ impl FaultArguments {
         setup: &SetupArguments,
         settings: &Settings,
     ) -> Result<Vec<usize>> {
+        ensure!(
+            self.round_trip_ms == 0
+                || settings.cluster.has_timing_model() && setup.existing_mounts.is_empty(),
+            "--round-trip-ms needs a profile with HDD timing, and a cluster that the benchmark starts"
+        );
         if self.kinds.is_empty() {
             return Ok(Vec::new());
         }
@@ -162,10 +226,13 @@ impl FaultArguments {
             setup.existing_mounts.is_empty(),
             "--fault needs a cluster that the benchmark starts, not --mount"
         );
-        let is_slow = |kind: &FaultKind| matches!(kind, FaultKind::Slow | FaultKind::SlowMetadata);
+        let needs_timing = |kind: &FaultKind| {
+            use FaultKind::{DeadDrive, DeadMetadata, Flap, Kill, Pause};
+            !matches!(kind, Kill | Pause | Flap | DeadDrive | DeadMetadata)
+        };
         ensure!(
-            !self.kinds.iter().any(is_slow) || settings.cluster.has_timing_model(),
-            "--fault slow and slow-metadata need a profile with HDD timing"
+            !self.kinds.iter().any(needs_timing) || settings.cluster.has_timing_model(),
+            "--fault slow, slow-metadata and those of links need a profile with HDD timing"
         );
         Ok(numbers)
     }
@@ -201,11 +268,14 @@ impl FaultArguments {
             let node = (preferred_node.filter(is_healthy))
                 .or_else(|| other_nodes.filter(is_healthy).choose(&mut random))
                 .expect("a cluster has at least five nodes");
+            let lead_ms = (random.random::<bool>()).then(|| random.random_range(0..MAX_LEAD_MS));
             faults.push(NodeFault {
                 fault,
                 node,
                 is_shard_leader: node == shard_leader,
                 is_map_leader: node == map_leader,
+                lead_ms,
+                round_trip_ms: self.round_trip_ms,
             });
         }
         faults
@@ -228,29 +298,76 @@ impl FaultArguments {
                 period_ms,
                 lead_ms: random.random_range(0..MAX_FLAP_PERIOD.as_millis() as u64),
             },
+            FaultKind::DeadDrive => Fault::DeadDrive,
+            FaultKind::DeadMetadata => Fault::DeadMetadata,
+            FaultKind::Partition => Fault::Partition,
+            FaultKind::PartitionMounts => Fault::PartitionMounts,
+            FaultKind::PartitionNodes => Fault::PartitionNodes,
+            FaultKind::FlapLink => Fault::FlapLink { period_ms },
+            FaultKind::SlowLink => Fault::SlowLink {
+                delay_ms: (self.fault_delay_ms)
+                    .unwrap_or(sample_log_uniform(6.0, 800.0, random).round() as u16),
+            },
+            FaultKind::LossyLink => Fault::LossyLink {
+                percent: (self.fault_loss)
+                    .unwrap_or(sample_log_uniform(1.0, 30.0, random).round() as u8),
+            },
         }
     }
 }
 
 impl NodeFault {
-    fn set_slowdown(self, cluster: &LocalCluster, is_slow: bool) -> Result<()> {
-        let data_drives = 0..cluster.options().drives_per_node;
-        let (drives, factor): (Vec<String>, _) = match self.fault {
-            Fault::Slow { factor } => {
-                (data_drives.map(|drive| drive.to_string()).collect(), factor)
-            }
-            Fault::SlowMetadata { factor } => (vec!["metadata".to_owned()], factor),
-            _ => return Ok(()),
-        };
-        let fault = match is_slow {
-            true => DriveFault::Slow { factor },
-            false => DriveFault::Clear,
-        };
-        (drives.iter())
-            .try_for_each(|drive| cluster.admin().set_drive_fault(self.node, drive, fault))
+    /// Returns how long before the barrier the fault starts, or `None` if it starts during the round.
+    fn get_lead(self) -> Option<Duration> {
+        match self.fault {
+            Fault::Kill | Fault::Pause => None,
+            Fault::Slow { .. } | Fault::SlowMetadata { .. } => Some(0),
+            Fault::Flap { lead_ms, .. } => Some(lead_ms),
+            _ => self.lead_ms,
+        }
+        .map(Duration::from_millis)
     }
 
-    fn flap_until(self, cluster: &LocalCluster, stop: &StopFlag) -> Result<()> {
+    /// Returns the drives that have the fault, as `drive-fault` names them.
+    fn list_drive_faults(self, cluster: &LocalCluster) -> Vec<(String, DriveFault)> {
+        let (data_drives, metadata) = (0..cluster.options().drives_per_node, "metadata".to_owned());
+        match self.fault {
+            Fault::Slow { factor } => Vec::from_iter(
+                data_drives.map(|drive| (drive.to_string(), DriveFault::Slow { factor })),
+            ),
+            Fault::SlowMetadata { factor } => vec![(metadata, DriveFault::Slow { factor })],
+            Fault::DeadDrive => vec![("0".to_owned(), DriveFault::Dead)],
+            Fault::DeadMetadata => vec![(metadata, DriveFault::Dead)],
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns the options of `link-fault`.
+    fn list_link_options(self) -> Vec<String> {
+        let block_peers = |peers| format!("--partition={peers}");
+        match self.fault {
+            Fault::Partition => vec![block_peers("mounts,nodes")],
+            Fault::PartitionMounts => vec![block_peers("mounts")],
+            Fault::PartitionNodes => vec![block_peers("nodes")],
+            Fault::FlapLink { period_ms } => {
+                vec![
+                    block_peers("mounts,nodes"),
+                    format!("--period={period_ms}ms"),
+                ]
+            }
+            Fault::SlowLink { delay_ms } => vec![format!("--delay={delay_ms}ms")],
+            Fault::LossyLink { percent } => vec![format!("--loss={percent}")],
+            _ => Vec::new(),
+        }
+    }
+
+    fn set_link_fault(self, cluster: &LocalCluster, mut options: Vec<String>) -> Result<()> {
+        options.push(format!("--node={}", self.node));
+        set_link_fault(cluster.admin(), self.round_trip_ms, options)
+    }
+
+    /// Injects the fault. For a flapping node, it returns once `stop` is set.
+    fn inject_fault(self, cluster: &LocalCluster, stop: &StopFlag) -> Result<()> {
         while let Fault::Flap { period_ms, .. } = self.fault
             && !stop.is_set()
         {
@@ -260,56 +377,82 @@ impl NodeFault {
             cluster.resume_node(self.node)?;
             stop.sleep_until(Instant::now() + half_period);
         }
-        Ok(())
+        for (drive, fault) in self.list_drive_faults(cluster) {
+            cluster.admin().set_drive_fault(self.node, drive, fault)?;
+        }
+        match (self.fault, self.list_link_options()) {
+            (Fault::Kill, _) => cluster.kill_node(self.node),
+            (Fault::Pause, _) => cluster.pause_node(self.node),
+            (_, options) if options.is_empty() => Ok(()),
+            (_, options) => self.set_link_fault(cluster, options),
+        }
+    }
+
+    /// Ends any fault but a kill.
+    fn clear_fault(self, cluster: &LocalCluster) -> Result<()> {
+        if matches!(self.fault, Fault::Pause) {
+            cluster.resume_node(self.node)?;
+        }
+        for (drive, _) in self.list_drive_faults(cluster) {
+            (cluster.admin()).set_drive_fault(self.node, drive, DriveFault::Clear)?;
+        }
+        if self.list_link_options().is_empty() {
+            return Ok(());
+        }
+        self.set_link_fault(cluster, Vec::new())
     }
 }
 
-/// Runs `work` under `faults`. Its hook kills or pauses nodes `signal_delay` after the barrier.
+fn set_link_fault(admin: &Admin, round_trip_ms: u16, mut options: Vec<String>) -> Result<()> {
+    options.push(format!("--request-delay={round_trip_ms}ms"));
+    let options = Vec::from_iter(options.iter().map(String::as_str));
+    admin.run_subcommand("link-fault", &options).map(drop)
+}
+
+/// Runs `work` under `faults`. Its hook injects those without a lead `signal_delay` after the barrier.
 pub fn run_with_faults<T>(
     cluster: &LocalCluster,
     faults: &[NodeFault],
     signal_delay: Duration,
     work: impl FnOnce(StartHook) -> Result<T>,
 ) -> Result<T> {
-    let send_signals = |start: Instant| {
-        std::thread::sleep(signal_delay.saturating_sub(start.elapsed()));
-        faults.iter().try_for_each(|fault| match fault.fault {
-            Fault::Kill => cluster.kill_node(fault.node),
-            Fault::Pause => cluster.pause_node(fault.node),
-            _ => Ok(()),
+    let stop = &StopFlag::default();
+    let inject_faults = |is_selected: fn(&NodeFault) -> bool| {
+        let faults = Vec::from_iter(faults.iter().copied().filter(is_selected));
+        run_threads(faults.len(), stop, |index| {
+            faults[index].inject_fault(cluster, stop)
         })
+        .map(drop)
     };
-    let leads_ms = faults.iter().map(|fault| match fault.fault {
-        Fault::Flap { lead_ms, .. } => lead_ms,
-        _ => 0,
-    });
-    (faults.iter()).try_for_each(|fault| fault.set_slowdown(cluster, true))?;
-    let stop = StopFlag::default();
+    let inject_late_faults = |start: Instant| {
+        std::thread::sleep(signal_delay.saturating_sub(start.elapsed()));
+        inject_faults(|fault| fault.get_lead().is_none())
+    };
+    inject_faults(|fault| {
+        fault.get_lead().is_some() && !matches!(fault.fault, Fault::Flap { .. })
+    })?;
     let output = std::thread::scope(|scope| {
-        let flap_node = |index: usize| faults[index].flap_until(cluster, &stop);
-        let stop = &stop;
-        let flapping = scope.spawn(move || run_threads(faults.len(), stop, flap_node));
-        std::thread::sleep(Duration::from_millis(leads_ms.max().unwrap_or(0)));
-        let output = work(&send_signals);
+        let flapping =
+            scope.spawn(|| inject_faults(|fault| matches!(fault.fault, Fault::Flap { .. })));
+        let leads = faults.iter().filter_map(|fault| fault.get_lead());
+        std::thread::sleep(leads.max().unwrap_or_default());
+        let output = work(&inject_late_faults);
         stop.set();
         flapping
             .join()
             .expect("a fault thread panicked")
             .and(output)
     })?;
+    (faults.iter()).try_for_each(|fault| fault.clear_fault(cluster))?;
     for fault in faults
         .iter()
-        .filter(|fault| matches!(fault.fault, Fault::Pause))
-    {
-        cluster.resume_node(fault.node)?;
-    }
-    if faults
-        .iter()
-        .any(|fault| matches!(fault.fault, Fault::Kill))
+        .filter(|fault| matches!(fault.fault, Fault::Kill))
     {
         cluster.start_missing_processes()?;
+        if fault.round_trip_ms > 0 {
+            fault.set_link_fault(cluster, Vec::new())?;
+        }
     }
-    (faults.iter()).try_for_each(|fault| fault.set_slowdown(cluster, false))?;
     Ok(output)
 }
 

@@ -165,6 +165,7 @@ pub fn run_shapes<O: Operation>(
         "host 0 runs {first_options}, but this host {options}"
     );
     let (dataset, mut store) = harness.prepare_data(retained_count)?;
+    arguments.faults.set_round_trip(&harness)?;
     let series = Series {
         operation,
         harness: &harness,

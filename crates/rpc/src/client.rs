@@ -110,6 +110,10 @@ impl RpcClient {
         self.precondition.as_ref().map_or(Ok(()), |check| check())
     }
 
+    pub(crate) fn get_link(&self) -> crate::Link {
+        self.network.get_link()
+    }
+
     pub fn version_policy(&self) -> &VersionPolicy {
         &self.version_policy
     }

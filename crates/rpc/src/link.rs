@@ -1,4 +1,4 @@
-//! Emulates the bandwidth of a host's network link, for benchmarks with emulated drives.
+//! Emulates the bandwidth and the faults of a host's network link, for benchmarks with emulated drives.
 //!
 //! Only payloads count. A scale model divides them and the rate by its scale, but not the bodies of
 //! requests, so a frame without a payload is never delayed.
@@ -7,16 +7,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shinglefs_protocol::{Error, Result};
 use tokio::time::Instant;
+
+use crate::link_fault::{LinkFaults, SetLinkFault};
 
 /// A transfer starts this much early, so that a late timer does not leave the link idle.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
-/// Both directions of a link. Clones share its bandwidth. The default is unlimited.
+/// Both directions of a link. Clones share its bandwidth. The default is not emulated.
 #[derive(Clone, Default)]
 pub struct Link {
     pub(crate) outgoing: RateLimit,
     pub(crate) incoming: RateLimit,
+    pub(crate) faults: Option<Arc<LinkFaults>>,
 }
 
 impl Link {
@@ -30,7 +34,15 @@ impl Link {
         Self {
             outgoing: create_limit(),
             incoming: create_limit(),
+            faults: Some(Arc::new(LinkFaults::new())),
         }
+    }
+
+    pub fn set_fault(&self, fault: SetLinkFault) -> Result<()> {
+        let faults = self.faults.as_ref().ok_or_else(|| Error::InvalidRequest {
+            reason: "the link is not emulated; that needs an emulator.drive_model".to_owned(),
+        })?;
+        faults.set_fault(fault)
     }
 }
 

@@ -91,4 +91,8 @@ pub trait Network: Send + Sync {
     async fn connect(&self, address: &str) -> io::Result<Connection>;
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+
+    fn get_link(&self) -> Link {
+        Link::default()
+    }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, Result, define_requests};
 use tokio::time::sleep;
 
-use crate::{Router, RpcClient};
+use crate::{Router, RpcClient, SetLinkFault};
 
 /// Exceeds a jumbo frame.
 static PADDING: [u8; 10_000] = [0; _];
@@ -65,7 +65,10 @@ impl RpcClient {
 }
 
 impl Router {
+    /// Adds the routes that test this server's link, or give it a fault.
     pub(crate) fn add_ping_routes(&mut self, rpc: RpcClient) {
+        let link = rpc.get_link();
+        self.add(move |fault: SetLinkFault| std::future::ready(link.set_fault(fault)));
         self.add(|Ping(padding)| async { Ok(padding) });
         self.add(move |RequestCallback(address)| {
             let (rpc, ping) = (rpc.with_new_pool(), Ping::with_padding());

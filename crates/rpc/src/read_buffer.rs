@@ -28,6 +28,10 @@ impl<S> BufferedStream<S> {
         }
     }
 
+    pub fn get_ref(&self) -> &S {
+        &self.stream
+    }
+
     /// Discards the buffered bytes.
     pub fn into_inner(self) -> S {
         self.stream

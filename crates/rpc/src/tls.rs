@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -19,13 +20,14 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedCipherSuite};
-use shinglefs_protocol::Address;
+use shinglefs_protocol::{Address, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::SERVER_NAME;
+use crate::link_fault::FaultyStream;
 use crate::read_buffer::BufferedStream;
 use crate::{
     CertificateInfo, CertificateSerial, Connection, Credentials, CredentialsError, Handshake, Link,
@@ -197,7 +199,7 @@ impl TlsNetwork {
     }
 
     async fn create_connection(&self, stream: TlsStream<Socket>) -> io::Result<Connection> {
-        let (_, session) = stream.get_ref();
+        let (socket, session) = stream.get_ref();
         let is_cleartext = session.alpn_protocol() == Some(ALPN_CLEARTEXT);
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let peer = CertificateInfo::parse(certificate.ok_or(io::ErrorKind::PermissionDenied)?)
@@ -221,11 +223,28 @@ impl TlsNetwork {
             }
             create_revocation_error()
         };
-        let stream: Box<dyn Stream> = if is_cleartext {
+        let is_accepted = matches!(stream, TlsStream::Server(_));
+        let emulation = match &self.link.faults {
+            Some(faults) if peer.role != Role::Admin => Some((
+                faults.clone(),
+                socket.get_ref().as_fd().try_clone_to_owned()?,
+            )),
+            _ => None,
+        };
+        let mut stream: Box<dyn Stream> = if is_cleartext {
             Box::new(end_encryption(stream).await?)
         } else {
             Box::new(stream)
         };
+        if let Some((faults, socket)) = emulation {
+            stream = Box::new(FaultyStream::new(
+                stream,
+                socket,
+                faults,
+                peer.role,
+                is_accepted,
+            ));
+        }
         Ok(Connection {
             stream,
             peer,
@@ -283,6 +302,10 @@ impl Network for TlsNetwork {
             listener,
             address,
         }))
+    }
+
+    fn get_link(&self) -> Link {
+        self.link.clone()
     }
 }
 

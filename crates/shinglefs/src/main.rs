@@ -26,8 +26,8 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use operations::{
-    credentials, drives, file_info, fsck, inventory, maintenance, metadata, mounts, quota, scrub,
-    space, top, topology, trash, upgrade,
+    credentials, drives, file_info, fsck, inventory, link_fault, maintenance, metadata, mounts,
+    quota, scrub, space, top, topology, trash, upgrade,
 };
 use process::{LogFormat, run_async};
 
@@ -125,6 +125,8 @@ enum Command {
     DriveModel(drives::DriveModelArguments),
     /// Inject a fault into an emulated drive
     DriveFault(drives::DriveFaultArguments),
+    /// Replace the faults of an emulated link; without options, clear them
+    LinkFault(link_fault::LinkFaultArguments),
     /// Run a benchmark
     #[command(subcommand)]
     Bench(Box<bench::BenchCommand>),
@@ -173,6 +175,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Metadata(command) => run_async(metadata::run_metadata(command)),
         Command::ZoneMap(arguments) => run_async(drives::run_zone_map(arguments)),
         Command::DriveModel(arguments) => run_async(drives::run_drive_model(arguments)),
+        Command::LinkFault(arguments) => run_async(link_fault::run_link_fault(arguments)),
         Command::DriveFault(arguments) => run_async(drives::run_drive_fault(arguments)),
         Command::Bench(command) => bench::run_bench(*command),
         Command::FaultTest(command) => shinglefs_faults::run_fault_test(command),

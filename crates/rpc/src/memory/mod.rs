@@ -27,8 +27,7 @@ use crate::{CertificateSerial, Connection, Handshake, Listener, Network, Peer};
 
 /// Connecting takes at least this long, so that a retry loop lets paused time advance.
 const CONNECT_DELAY: Duration = Duration::from_millis(1);
-/// TCP's first timeouts for a data packet and for a packet of its handshake. They double after each loss.
-const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// TCP's first timeout for a packet of its handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
 const PACKET_BYTES: usize = 9000;
@@ -70,6 +69,7 @@ struct LatencyModel {
     host_delays: BTreeMap<HostName, Duration>,
     /// The probability that a packet from or to each host is lost.
     host_losses: BTreeMap<HostName, f64>,
+    retransmission_timeout: Duration,
     /// The rate of each limited host, and until when its uplink and its downlink are busy.
     host_rates: BTreeMap<HostName, (NonZeroU32, [Option<Instant>; 2])>,
 }
@@ -171,6 +171,7 @@ impl MemoryNetwork {
             generator: ChaCha8Rng::seed_from_u64(seed),
             host_delays: BTreeMap::new(),
             host_losses: BTreeMap::new(),
+            retransmission_timeout: Duration::from_millis(200),
             host_rates: BTreeMap::new(),
         };
         Self {
@@ -208,6 +209,11 @@ impl MemoryNetwork {
     pub fn set_host_loss(&self, host: &str, probability: f64) {
         assert!((0.0..=1.0).contains(&probability), "{probability}");
         (self.latency.lock().host_losses).insert(host.into(), probability);
+    }
+
+    /// Sets the delay of a packet that is lost once. Each further loss doubles it.
+    pub fn set_retransmission_timeout(&self, timeout: Duration) {
+        self.latency.lock().retransmission_timeout = timeout;
     }
 
     /// Limits each direction of the link of `host`, which its connections share equally.
@@ -314,7 +320,7 @@ impl MemoryHost {
             return Duration::ZERO;
         };
         let (mut latency, direction) = (self.network.latency.lock(), (self.name.clone(), server));
-        [HANDSHAKE_TIMEOUT, RETRANSMISSION_TIMEOUT]
+        [HANDSHAKE_TIMEOUT, latency.retransmission_timeout]
             .map(|timeout| latency.generate_loss_delay(&direction, 2, timeout))
             .into_iter()
             .sum()

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
-use super::{Direction, LatencyModel, PACKET_BYTES, RETRANSMISSION_TIMEOUT};
+use super::{Direction, LatencyModel, PACKET_BYTES};
 
 /// A write waits while this many bytes are in transit.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -172,13 +172,10 @@ impl AsyncWrite for MemoryStream {
                 chunk.extend_from_slice(&slice[..slice.len().min(length_bytes - chunk.len())]);
             }
             let packet_count = length_bytes.div_ceil(PACKET_BYTES);
+            let timeout = latency.retransmission_timeout;
             let delivery_time = latency.reserve_links(&self.direction, length_bytes)
                 + latency.generate_latency(&self.direction.0)
-                + latency.generate_loss_delay(
-                    &self.direction,
-                    packet_count,
-                    RETRANSMISSION_TIMEOUT,
-                );
+                + latency.generate_loss_delay(&self.direction, packet_count, timeout);
             pipe.chunks.push_back((delivery_time, chunk.into()));
             pipe.queued_bytes += length_bytes;
             wake_task(&mut pipe.reader_waker);

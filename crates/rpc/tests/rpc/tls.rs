@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -11,7 +11,8 @@ use rustls::pki_types::pem::PemObject;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::{Address, Error, Result, Role};
 use shinglefs_rpc::{
-    Authority, Credentials, Encryption, Network, RpcClient, RpcServer, TlsNetwork,
+    Authority, Credentials, Encryption, Link, Network, RpcClient, RpcServer, SetLinkFault,
+    TlsNetwork,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -328,4 +329,52 @@ async fn listen_names_busy_address_and_succeeds_after_stop() {
             .local_address(),
         address
     );
+}
+
+/// Starts a server on an emulated link, and returns that link.
+async fn start_emulated_server(authority: &Authority) -> (RpcServer, Link) {
+    let link = Link::new(1e12);
+    let credentials = issue_credentials(authority, Role::Node);
+    let network = TlsNetwork::new(&credentials, Encryption::Enabled).unwrap();
+    let listener = (network.with_link(link.clone()).listen("127.0.0.1:0")).await;
+    let router = create_router(RecordedValues::default());
+    (RpcServer::start(listener.unwrap(), router), link)
+}
+
+#[tokio::test]
+async fn link_faults_delay_or_block_only_their_peers_and_keep_the_bytes() {
+    let authority = create_authority();
+    let (server, link) = start_emulated_server(&authority).await;
+    let [mount, node, admin] = [Role::Client, Role::Node, Role::Admin]
+        .map(|role| create_client(&issue_credentials(&authority, role), Encryption::Enabled));
+    let payload = Bytes::from_iter((0..300_000u32).map(|index| (index % 251) as u8));
+    let measure_echo = async |client: &RpcClient| {
+        let (start_time, address) = (Instant::now(), server.local_address());
+        let call = client.call_with_payload(&address, &Echo(1), vec![payload.clone()], TIMEOUT);
+        assert!(call.await.unwrap() == (1, payload.clone()));
+        start_time.elapsed()
+    };
+    measure_echo(&mount).await;
+    let delay = Duration::from_millis(200);
+    let fault = SetLinkFault {
+        delay,
+        loss_percent: 10,
+        ..SetLinkFault::default()
+    };
+    link.set_fault(fault).unwrap();
+    assert!(measure_echo(&mount).await >= delay);
+
+    let fault = SetLinkFault {
+        blocked_roles: vec![Role::Client, Role::Admin],
+        ..SetLinkFault::default()
+    };
+    link.set_fault(fault).unwrap();
+    let end_partition = async {
+        measure_echo(&node).await;
+        measure_echo(&admin).await;
+        tokio::time::sleep(delay).await;
+        link.set_fault(SetLinkFault::default()).unwrap();
+    };
+    assert!(tokio::join!(measure_echo(&mount), end_partition).0 >= delay);
+    assert!(Link::default().set_fault(SetLinkFault::default()).is_err());
 }

@@ -8,6 +8,7 @@ pub mod drives;
 pub mod file_info;
 pub mod fsck;
 pub mod inventory;
+pub mod link_fault;
 pub mod maintenance;
 pub mod metadata;
 pub mod mounts;

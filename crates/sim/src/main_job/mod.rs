@@ -46,6 +46,8 @@ impl MainJob {
         set_timing_enabled(&cluster, true);
         let delay = Duration::from_millis(options.round_trip_ms.div_ceil(2));
         cluster.network.set_latency(delay..=delay);
+        let timeout = Duration::from_millis(options.retransmission_ms);
+        cluster.network.set_retransmission_timeout(timeout);
         background.start_tasks(&cluster, &options);
         cluster.run_for(WARM_UP_DURATION);
         Self {

@@ -40,6 +40,9 @@ pub struct MainJobOptions {
     /// The round trip between any two hosts, rounded up to an even number.
     #[arg(long, default_value_t = 2)]
     pub round_trip_ms: u64,
+    /// The delay of a lost packet.
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u64).range(1..))]
+    pub retransmission_ms: u64,
     /// The mounts that have ranks.
     #[arg(long = "mounts", default_value_t = 4, value_parser = parse_count(1))]
     pub rank_mount_count: usize,

@@ -73,3 +73,19 @@ The sections above describe a4452cf6.
 - A write waits for [credit](../credits.md) before it enters the buffer. A creation that waits for another shard is answered with `QuotaUnconfirmed` within 4 s, and its mount sends it again under a new sequence number, so the window moves on.
 
 It costs a row for each such file, and a rescan after the upgrade, which can raise a tree's usage. A write to such a file is checked only against its newest tree, because an account has one tree.
+
+## The stall that remained
+
+`K75_exceeded_quota_fills_write_buffer` still blocked in 3 of 12 runs, and in 1 of 6 later ones. The first guess was the shard's share of the free space, against which waiting writes count.
+But the blocked call was in the mount: its 64 writes of 1 MiB filled the 56 MiB for stalled writes, and the eight that were spilled filled the 8 MiB into which spilled writes are loaded. They held that while they waited for credit.
+The other file's write needed it only if it missed the fast path. A write through the page cache always does, and `K75_waiting_writes_leave_memory_for_other_files` failed in both runs before the fix.
+
+A spilled write now takes its credit first, and is loaded from a budget whose holders wait only for the write buffer. Write-backs of mapped pages, and the comparison of an append with its caller's memory, use a second budget.
+
+| Option | Why not |
+|---|---|
+| Take the credit before the wait for predecessors | A predecessor could wait for the credit that its successor holds |
+| Wait until credit is available, and take it after the load | All waiting writes pass that check at once, and eight of them block again |
+| One load at a time for each quota | Its holder can wait for a spilled predecessor |
+
+From reading: write-backs that wait for a quota can still fill the second budget, and delay spilled write-backs and appends of other files. Appends above 1 MiB that wait can fill the 64 MiB for whole appends.

@@ -190,10 +190,23 @@ impl File {
         position: WritePosition,
         data: Bytes,
     ) -> Result<()> {
-        let _charge = self.prepare_write(position, data.len() as u64).await?;
-        let result = self.buffer.write_owned(position, data).await;
-        drop(lease);
-        result
+        let admission = self.admit_write(position, data.len() as u64).await?;
+        admission.write_data(lease, data).await
+    }
+
+    /// Does the part of [`File::write_leased`] that waits for credit, so that its caller need not have the
+    /// data in memory meanwhile.
+    pub async fn admit_write(
+        &self,
+        position: WritePosition,
+        length_bytes: u64,
+    ) -> Result<AdmittedWrite<'_>> {
+        Ok(AdmittedWrite {
+            _charge: self.prepare_write(position, length_bytes).await?,
+            buffer: &self.buffer,
+            position,
+            length_bytes,
+        })
     }
 
     async fn run_write<F: Future<Output = Result<()>>>(
@@ -412,6 +425,24 @@ impl File {
         self.has_written.store(true, Ordering::Relaxed);
         (self.buffer).observe_version(self.get_cached_attributes().data_version);
         Ok(())
+    }
+}
+
+/// A write that has its credit.
+pub struct AdmittedWrite<'a> {
+    _charge: WriteCharge<'a>,
+    buffer: &'a FileBuffer,
+    position: WritePosition,
+    length_bytes: u64,
+}
+
+impl AdmittedWrite<'_> {
+    /// Waits only for the write buffer.
+    pub async fn write_data(self, lease: RangeLease, data: Bytes) -> Result<()> {
+        assert_eq!(data.len() as u64, self.length_bytes);
+        let result = self.buffer.write_owned(self.position, data).await;
+        drop(lease);
+        result
     }
 }
 

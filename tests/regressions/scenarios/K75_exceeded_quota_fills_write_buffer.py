@@ -1,4 +1,3 @@
-# Possible violation: ^a file outside the quota: pending$
 """Shard 2 has no leader. A tenant's writes above its quota on shard 1 fill the mount's buffer,
 and a write to a file of shard 1 outside that quota blocks.
 

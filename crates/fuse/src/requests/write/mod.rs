@@ -31,7 +31,7 @@ use crate::requests::privileges::UnprivilegedCaller;
 use crate::requests::write::ambiguous::AmbiguousWrite;
 use crate::requests::write::append_order::{PendingWrite, QueuedAppend};
 use crate::requests::write::open_record::OpenRecord;
-use crate::requests::write::stalled::{StalledData, StalledWrites};
+use crate::requests::write::stalled::{LoadPurpose, StalledData, StalledWrites};
 
 /// A thread that uses this much CPU time after its request has written asynchronously, and need not sleep.
 const MAX_RUNNING_TICKS: u64 = 2;
@@ -363,7 +363,7 @@ impl FileWriter {
             open.file.record_error_report(ErrorReport::Explicit);
         });
         let mut change = Some(change);
-        if let Some(data) = data? {
+        if let Some(stalled) = data? {
             // Its predecessors may wait for a lease.
             change.take_if(|_| !request.is_cached);
             let system_call = match call {
@@ -410,13 +410,13 @@ impl FileWriter {
                 lease = request.lease_range(open, is_append, &mut change).await?;
                 lease = Box::pin(write.check_range(open, lease)).await?;
             }
-            let (mut data, _permit) = data.load_data().await?;
             if let Some(candidate) = call.filter(|_| !is_awaited && append_override.is_some())
                 && !candidate.is_asynchronous
                 && !open
                     .whole_appends
                     .expects_request(candidate.caller, range.start)
-                && !candidate.has_prefix(&data).await
+                && !(candidate.has_prefix(&stalled.load_data(LoadPurpose::Inspection).await?.0))
+                    .await
             {
                 call = None;
             }
@@ -425,15 +425,18 @@ impl FileWriter {
                 drop(lease);
                 lease = (request.lease_range(open, request.is_append, &mut change)).await?;
             }
-            let record = match request.thread.filter(|_| request.is_append) {
-                Some(thread) => Some(
+            let appender = request.thread.filter(|_| request.is_append);
+            let (mut record, mut _record_permit) = (None, None);
+            if let Some(thread) = appender {
+                let (data, _permit) = stalled.load_data(LoadPurpose::Inspection).await?;
+                let selection =
                     open.whole_appends
-                        .select_data(thread, call, range.start, data.clone())
-                        .await,
-                ),
-                None => None,
-            };
-            if record.is_some()
+                        .select_data(thread, call, range.start, data.clone());
+                let selected_data;
+                (selected_data, _record_permit) = selection.await;
+                record = (selected_data.len() != data.len()).then_some(selected_data);
+            }
+            if appender.is_some()
                 && open.whole_appends.has_unbuffered_remainder()
                 && (call.is_some() || request.may_have_successor())
                 && !cache.open_record.extend_record(open.file.id())
@@ -448,15 +451,23 @@ impl FileWriter {
                 change
             });
             begun_change.wait_for_predecessors().await;
-            if let Some(cached_write) = cached_write {
-                data = cached_write.prepare_data(request.id, data);
-            }
-            let (record, _record_permit) = record.unwrap_or((data.clone(), None));
-            if let Err(error) = (open
+            let length_bytes =
+                (record.as_ref()).map_or(range.end - range.start, |record| record.len() as u64);
+            let admission = open
                 .file
-                .write_leased(lease, request.get_position(), record))
-            .await
-            {
+                .admit_write(request.get_position(), length_bytes)
+                .await;
+            let (request_data, _permit) = stalled.load_data(LoadPurpose::Buffering).await?;
+            let data = match cached_write {
+                Some(cached_write) => cached_write.prepare_data(request.id, request_data.clone()),
+                None => request_data.clone(),
+            };
+            let record = record.unwrap_or(if appender.is_some() {
+                request_data
+            } else {
+                data.clone()
+            });
+            if let Err(error) = async { admission?.write_data(lease, record).await }.await {
                 drop(begun_change);
                 let written_bytes = match cached_write.filter(|_| !request.is_append) {
                     Some(write) => Box::pin(write.keep_dirty_prefix(request.id, &data)).await?,
@@ -504,7 +515,11 @@ impl FileWriter {
             .racing_requests
             .locked_ranges
             .add_request(range.clone());
-        let (pages, _permit) = (async { data?.load_data().await }.await).inspect_err(|error| {
+        let load_pages = async {
+            let stalled = data?;
+            RequestResult::Ok((stalled.load_data(LoadPurpose::Inspection).await?, stalled))
+        };
+        let ((pages, _permit), _stalled) = load_pages.await.inspect_err(|error| {
             let reason = format!("cannot hold the mapped pages {range:?}: {error:?}");
             (open.file).record_dropped_range(range.clone(), Error::Unavailable { reason });
         })?;

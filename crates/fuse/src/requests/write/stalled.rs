@@ -21,29 +21,41 @@ const MAX_SPILL_FILE_BYTES: u64 = 64 << 20;
 pub struct StalledWrites {
     copy_budget: Arc<Semaphore>,
     /// Separate from `copy_budget`, whose holders may be waiting for a spilled predecessor.
-    load_budget: Arc<Semaphore>,
+    load_budgets: [Arc<Semaphore>; 2],
     spill_directory: PathBuf,
     /// The newest file, and its length.
     spill_file: Mutex<(Weak<SpillFile>, u64)>,
 }
 
 pub enum StalledData {
-    Copied(Bytes, OwnedSemaphorePermit),
+    Copied {
+        data: Bytes,
+        _permit: OwnedSemaphorePermit,
+    },
     Spilled {
         file: Arc<SpillFile>,
         offset: u64,
-        seal: RecordSeal,
+        seal: Arc<RecordSeal>,
         length_bytes: usize,
-        budget: Arc<Semaphore>,
+        budgets: [Arc<Semaphore>; 2],
     },
+}
+
+/// What the holder of loaded data may wait for. Each has its own budget.
+#[derive(Clone, Copy)]
+pub enum LoadPurpose {
+    /// Only for the write buffer, so that a file without credit delays no write to another one.
+    Buffering,
+    /// Also for other requests, or for credit.
+    Inspection,
 }
 
 impl StalledWrites {
     pub fn new(memory_bytes: usize, spill_directory: PathBuf) -> Self {
-        let load_bytes = (memory_bytes / 8).max(MAX_REQUEST_BYTES as usize);
+        let load_bytes = (memory_bytes / 16).max(MAX_REQUEST_BYTES as usize);
         Self {
-            copy_budget: Arc::new(Semaphore::new(memory_bytes.saturating_sub(load_bytes))),
-            load_budget: Arc::new(Semaphore::new(load_bytes)),
+            copy_budget: Arc::new(Semaphore::new(memory_bytes.saturating_sub(2 * load_bytes))),
+            load_budgets: [(); 2].map(|()| Arc::new(Semaphore::new(load_bytes))),
             spill_directory,
             spill_file: Mutex::default(),
         }
@@ -52,7 +64,7 @@ impl StalledWrites {
     /// Fails with `ENOMEM` if `data` fits neither in memory nor in a temporary file.
     pub fn hold_data(&self, data: &[u8]) -> RequestResult<StalledData> {
         match self.copy_budget.clone().try_acquire_many_owned(data.len() as u32) {
-            Ok(permit) => Ok(StalledData::Copied(Bytes::copy_from_slice(data), permit)),
+            Ok(_permit) => Ok(StalledData::Copied { data: Bytes::copy_from_slice(data), _permit }),
             Err(_) => self.spill_data(data).map_err(|error| {
                 let directory = self.spill_directory.display();
                 tracing::error!(%error, "a stalled write failed with ENOMEM: cannot write to {directory}");
@@ -73,30 +85,34 @@ impl StalledWrites {
         Ok(StalledData::Spilled {
             file,
             offset,
-            seal,
+            seal: Arc::new(seal),
             length_bytes: data.len(),
-            budget: self.load_budget.clone(),
+            budgets: self.load_budgets.clone(),
         })
     }
 }
 
 impl StalledData {
-    /// Keep the permit until the data is in the write buffer.
-    pub async fn load_data(self) -> RequestResult<(Bytes, OwnedSemaphorePermit)> {
+    /// Keep `self` and the permit for as long as the bytes.
+    pub async fn load_data(
+        &self, purpose: LoadPurpose,
+    ) -> RequestResult<(Bytes, Option<OwnedSemaphorePermit>)> {
         match self {
-            Self::Copied(data, permit) => Ok((data, permit)),
-            Self::Spilled {
-                file,
+            Self::Copied { data, .. } => Ok((data.clone(), None)),
+            &Self::Spilled {
+                ref file,
                 offset,
-                seal,
+                ref seal,
                 length_bytes,
-                budget,
+                ref budgets,
             } => {
+                let (file, seal) = (file.clone(), seal.clone());
+                let budget = budgets[purpose as usize].clone();
                 let permit = budget.acquire_many_owned(length_bytes as u32).await;
                 run_blocking(move || {
                     let mut data = vec![0; length_bytes];
                     file.read_record(offset, &seal, &mut data)?;
-                    Ok((data.into(), permit.expect("the semaphore is never closed")))
+                    Ok((data.into(), permit.ok()))
                 })
                 .await
             }
@@ -112,18 +128,21 @@ mod tests {
 
     #[tokio::test]
     async fn data_above_memory_limit_returns_intact_and_leaves_no_file() {
-        let writes = StalledWrites::new(3 * REQUEST_BYTES, std::env::temp_dir());
+        let writes = StalledWrites::new(4 * REQUEST_BYTES, std::env::temp_dir());
         let held = Vec::from_iter(
             (0..70).map(|byte| writes.hold_data(&vec![byte; REQUEST_BYTES]).unwrap()),
         );
         assert_eq!(
             held.iter()
-                .filter(|data| matches!(data, StalledData::Copied(..)))
+                .filter(|data| matches!(data, StalledData::Copied { .. }))
                 .count(),
             2
         );
         for (byte, data) in (0..70).zip(held).rev() {
-            assert!(data.load_data().await.unwrap().0 == vec![byte; REQUEST_BYTES]);
+            assert!(
+                data.load_data(LoadPurpose::Buffering).await.unwrap().0
+                    == vec![byte; REQUEST_BYTES]
+            );
         }
         assert!(writes.spill_file.lock().0.upgrade().is_none());
     }

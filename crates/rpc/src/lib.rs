@@ -19,6 +19,7 @@ mod relay;
 mod router;
 mod saturation;
 mod server;
+mod socket;
 mod tls;
 mod versions;
 

@@ -29,6 +29,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::credentials::SERVER_NAME;
 use crate::link_fault::FaultyStream;
 use crate::read_buffer::BufferedStream;
+use crate::socket::configure_socket;
 use crate::{
     CertificateInfo, CertificateSerial, Connection, Credentials, CredentialsError, Handshake, Link,
     Listener, Network, Stream,
@@ -257,7 +258,7 @@ impl TlsNetwork {
 type Socket = BufferedStream<TcpStream>;
 
 fn prepare_socket(socket: TcpStream) -> io::Result<Socket> {
-    socket.set_nodelay(true)?;
+    configure_socket(&socket)?;
     Ok(BufferedStream::new(socket, SOCKET_READ_BUFFER_BYTES))
 }
 

@@ -23,6 +23,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use self::pipe::{MemoryStream, Pipe};
+use crate::socket::MIN_RETRANSMISSION_TIMEOUT;
 use crate::{CertificateSerial, Connection, Handshake, Listener, Network, Peer};
 
 /// Connecting takes at least this long, so that a retry loop lets paused time advance.
@@ -171,7 +172,8 @@ impl MemoryNetwork {
             generator: ChaCha8Rng::seed_from_u64(seed),
             host_delays: BTreeMap::new(),
             host_losses: BTreeMap::new(),
-            retransmission_timeout: Duration::from_millis(200),
+            // The kernel's clock ticks add about as much again.
+            retransmission_timeout: 2 * MIN_RETRANSMISSION_TIMEOUT,
             host_rates: BTreeMap::new(),
         };
         Self {

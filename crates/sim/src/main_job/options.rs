@@ -40,8 +40,8 @@ pub struct MainJobOptions {
     /// The round trip between any two hosts, rounded up to an even number.
     #[arg(long, default_value_t = 2)]
     pub round_trip_ms: u64,
-    /// The delay of a lost packet.
-    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u64).range(1..))]
+    /// The delay of a lost packet. It is 200 with the defaults of a kernel before Linux 6.15.
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
     pub retransmission_ms: u64,
     /// The mounts that have ranks.
     #[arg(long = "mounts", default_value_t = 4, value_parser = parse_count(1))]

@@ -1,0 +1,39 @@
+# Slow and lossy links
+
+## Problem
+
+A checkpoint took 3 to 8 s beside a lossy or delayed link. `shinglefs-sim main-job` gave each of 18 faults to one node, at random levels and times: an ordinary node, the map's leader and the shard's leader.
+All figures are virtual time with `--background-mounts 0`, and round trips of 2 ms. A checkpoint without a fault takes 0.55 to 0.6 s.
+
+| Fault | Ordinary node | Map leader | Shard leader | Shard leader and a second fault: worst of 8 |
+|---|---|---|---|---|
+| Kill, pause, power loss, one-way partitions | 0.80 | 0.79 | 1.13 | |
+| Partition from the other nodes | 0.60 | 0.60 | 0.92 | |
+| Partition from the mounts | 0.72 | 0.77 | 1.46 | 1.58 |
+| Slow, hung or dead drives | 0.78 | 0.81 | 0.90 | 0.99 |
+| Flapping process or link | 0.76 | 0.78 | 1.13 | 1.96 |
+| Slow link | 0.66 | 0.63 | 1.57 | 1.75 |
+| Lossy link | 0.56 | 0.79 | 2.43 | 2.56 |
+
+Hedges hide any data node. Only the link of the shard's leader matters, because a mount makes about 45 calls to it in succession.
+
+## Loss
+
+Linux waits at least 200 ms before it repeats a packet that no later one has shown to be lost, which is every request and reply of a serial caller. A script measured serial
+calls of 100 bytes on real TCP, with nftables dropping packets in both directions. Each figure is the mean round trip of one run, on Linux 7.3 with 250 Hz.
+
+| Loss | Default | `TCP_RTO_MIN_US` of 20 ms | Of 8 ms |
+|---|---|---|---|
+| 2% | 8.5 ms | 1.3 ms | 0.8 ms |
+| 10% | 48.8 ms | 6.7 ms | 4.8 ms |
+| 25% | 145 ms | 45 ms | 35 ms |
+
+Every socket now asks for 10 ms. The simulator's model gives 50 ms for the first column at 10%, so it fits. With a timeout of 20 ms there, eight checkpoints beside a leader with 10% loss took 0.68 to 0.96 s,
+except for the first at 1.55 s, which probably lost a SYN: that timeout stays 1 s.
+
+Not built: hedged control requests. They add load in an overload, and would be needed for Raft's messages too.
+
+## Injecting these faults without netem
+
+nftables needs root and a network namespace, cannot delay, and tells a node's outgoing connections apart only by a group id. A delay in the process could not show how TCP recovers from a loss.
+So `link-fault` delays and blocks in the process, and attaches a socket filter that drops random packets in the kernel. It reaches only the packets that a node receives.

@@ -20,6 +20,7 @@ mod lost_blocks;
 mod metadata_drives;
 mod metadata_recovery;
 mod old_drives;
+mod padding;
 mod partial_failures;
 mod paused_mounts;
 mod physical_drives;

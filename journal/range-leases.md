@@ -78,7 +78,7 @@ alternating sets. A run ends with each rank's `fsync`. The new build also has sp
 | For comparison: 8 ranks each create, `fsync` and rename 25 files | 1.98 (1.66 to 2.54) | 2.12 (1.55 to 2.94) |
 
 Unpredictable small writes to a file with several writers pay one round trip each, which took about 3.6 ms on that host. The prediction of strides avoids it for ordered rows. Not tried: granting a random writer the free space around its write,
-which makes the next recall likely; and accepting the write before its grant, which brings back the problem.
+which makes the next recall likely; and accepting the write before its grant, which brings back the problem. [Interleaved rows in random order](shared-file.md#rows-in-random-order) are now predicted.
 
 The nodes' trace of 20 rounds of create, write, `fsync`, `close` and rename on one mount shows the same requests for each file as with a4452cf6: three lookups, and one creation, stripe grant, commit and rename.
 There was no `ExchangeLeases`, and no new `WaitForRecalls` in place of six. The `shared-file` benchmark with 512 ranks has not been run.

@@ -21,6 +21,7 @@ use crate::cache::state::{CacheState, Invalidation};
 use crate::context::callers::Caller;
 use crate::context::write_leases::Openers;
 use crate::convert::RequestResult;
+use crate::kernel::lock_handoff::LockHandoffs;
 use crate::kernel::loopback::LoopbackFile;
 use crate::kernel::notify::{Kernel, run_kernel_call};
 use crate::requests::write::open_record::OpenRecord;
@@ -42,6 +43,7 @@ pub struct PageCache {
     pub size_changes: LazyLock<Box<SizeChanges>>,
     pub racing_requests: LazyLock<Arc<RacingRequests>>,
     pub openers: Openers,
+    pub lock_handoffs: LockHandoffs,
     pub open_record: OpenRecord,
     /// Whether a truncation or `fallocate` has had an unknown outcome, for which the kernel drops no pages.
     has_abandoned_change: AtomicBool,
@@ -94,6 +96,7 @@ impl PageCache {
             size_changes: LazyLock::default(),
             racing_requests: LazyLock::default(),
             openers: Openers::default(),
+            lock_handoffs: LockHandoffs::default(),
             open_record: OpenRecord::default(),
             has_abandoned_change: AtomicBool::new(false),
             revalidation_lock: Default::default(),

@@ -100,8 +100,18 @@ impl Caller {
 
     /// Whether the thread sleeps until a page is unlocked or written back.
     pub fn is_waiting_for_page(self) -> bool {
+        self.is_waiting_in(["folio", "page"])
+    }
+
+    /// Whether the thread sleeps until its `removexattr` gets the inode's lock.
+    pub fn is_waiting_for_lock(self) -> bool {
+        self.is_waiting_in(["rwsem", "removexattr"])
+    }
+
+    /// Whether the name of the kernel's function in which the thread sleeps has one of `words`.
+    fn is_waiting_in(self, words: [&str; 2]) -> bool {
         let function = fs::read_to_string(format!("/proc/{}/wchan", self.thread_id));
-        function.is_ok_and(|name| name.contains("folio") || name.contains("page"))
+        function.is_ok_and(|name| words.iter().any(|word| name.contains(word)))
     }
 
     /// Unlike most files of a thread, this one needs no lock that `execve` holds.

@@ -348,7 +348,12 @@ impl LoopbackFile {
 
     /// Waits until the call that holds the inode's lock has released it.
     pub async fn wait_for_inode_lock(&self) {
-        self.remove_marker(LoopbackCall::default()).await;
+        self.wait_for_inode_lock_with_hook(|| ()).await;
+    }
+
+    /// Does the same, and calls `hook` on the thread that then enters the kernel and ends.
+    pub async fn wait_for_inode_lock_with_hook(&self, hook: impl FnOnce() + Send + 'static) {
+        self.remove_marker(LoopbackCall::default(), hook).await;
     }
 
     /// Takes the inode's lock, which excludes writes, truncations, `fallocate`, `fsync` and `close`.
@@ -359,12 +364,15 @@ impl LoopbackFile {
             ..LoopbackCall::default()
         };
         let file = self.clone();
-        tokio::spawn(async move { file.remove_marker(call).await });
+        tokio::spawn(async move { file.remove_marker(call, || ()).await });
         receiver.recv().await
     }
 
-    async fn remove_marker(&self, call: LoopbackCall) {
-        let remove_marker = |path: &Path| Ok(rustix::fs::removexattr(path, MARKER_NAME)?);
+    async fn remove_marker(&self, call: LoopbackCall, hook: impl FnOnce() + Send + 'static) {
+        let remove_marker = |path: &Path| {
+            hook();
+            Ok(rustix::fs::removexattr(path, MARKER_NAME)?)
+        };
         // It always fails, after it has taken the lock.
         let _ = self.run_call(call, remove_marker).await;
     }

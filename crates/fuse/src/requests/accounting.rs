@@ -51,6 +51,7 @@ impl Call {
     ) -> T {
         let (inode, writes) = (open.cache.inode, open.unflushed_writes.0.lock().take());
         let result = flush.await;
+        (open.cache.lock_handoffs).record_flush(open.file.id(), self.start_time.into_std());
         if let Some((size_bytes, first_write_time)) = writes {
             let directory = nodes
                 .access_node(inode, |node| node.parent)

@@ -669,16 +669,26 @@ impl Filesystem for FuseFilesystem {
             is_cached: owner.is_none(),
             caller: UnprivilegedCaller::from_request(request, is_unprivileged),
         };
-        let Some(write) = writer.begin_write(&open, write, data) else {
+        let is_positioned = !write.is_cached && !write.is_append;
+        let handoff = (is_positioned.then(|| open.cache.begin_handoff(handle.0))).flatten();
+        let write = writer.begin_write(&open, write, data);
+        if write.is_none() && handoff.is_none() {
             reply.written(length_bytes);
             return call.record_reply(client, length_bytes.into());
-        };
+        }
         dispatch!(
             (self, request, Write, node, reply),
             call,
             |services| {
                 let fence = services.create_fence(Some(requester));
-                services.writer.finish_write(&open, write, fence).await?
+                let written_bytes = match write {
+                    Some(write) => services.writer.finish_write(&open, write, fence).await?,
+                    None => length_bytes,
+                };
+                if let Some(handoff) = handoff {
+                    handoff.await;
+                }
+                written_bytes
             },
             ReplyWrite::written,
             |written_bytes: &u32| u64::from(*written_bytes)

@@ -135,3 +135,25 @@ The disk figures were not taken alternately, and the cause of that drop is not k
   calls of a commit. It was tried later, and was slower ([latency-floors.md](latency-floors.md)).
 - Leases on file attributes and on absent names would remove the lookup before a mutation, and two
   of a small read's five RPCs. Every change would then have to recall them.
+
+## The busy poller is not the regression
+
+The guess was that zero TTLs make the poller spin. b8bc6ca7 ended its series after each poll without a request. It ran alternately with a4452cf6, three times, on 32 cores with 12 nodes and 4 mounts on tmpfs:
+
+| | a4452cf6 | b8bc6ca7 |
+|---|---|---|
+| 16 processes: `stat`/s; CPU ms for each | 12,000 to 13,200; 0.88 to 1.05 | 13,100 to 13,800; 0.92 to 0.98 |
+| 16 processes: renames/s; unlinks/s | 3,590 to 4,320; 4,960 to 5,940 | 3,980 to 4,250; 5,040 to 5,750 |
+| One process: creates/s; CPU ms for each | 560 to 590; 3.8 to 4.0 | 460 to 530; 3.9 to 4.6 |
+| CPU seconds of a whole run, with five checkpoints of `model-small` | 600 to 680 | 630 to 670 |
+
+It saved no CPU time, and a serial caller was slower, so it was removed. That commit has other changes too, and callers with pauses were not measured by themselves.
+
+One profile of each, of 4ab0a70f or a successor, as shares of the samples:
+
+| Load | Mounts | Nodes |
+|---|---|---|
+| Create, `stat`, rename, unlink | Context switches, wake-ups and their locks 56%; no function of ours above 1% | The same 27%; `malloc` 2% |
+| Checkpoint | `memmove` 18 to 20%; copies in the kernel 18 to 19%; AES-GCM 9%; CRC, hash and parity 8% | `memmove` 9 to 10%; copies in the kernel 15%; CRC 8%; AES-GCM 7% |
+
+So small operations need fewer FUSE requests, not cheaper ones. A checkpoint's largest avoidable cost is `memmove`, on both sides.

@@ -54,3 +54,27 @@ A request in progress can need a kernel lock that a waiting one holds. So the fi
 | A record of each mutation in progress | It costs each write an allocation. One flag, whether the predecessor has drained, says enough |
 | No records of nodes; unknown ids are adopted on use | A lookup cannot tell whether the kernel holds the inode with old pages |
 | Write buffers in shared memory | A worker that has panicked may have corrupted them, and the OOM killer would free nothing |
+
+## What failed
+
+| Wrong guess | Symptom | Correction |
+|---|---|---|
+| `KernelConfig::capabilities` returns all flags of `FUSE_INIT` | It hides `FUSE_INIT_EXT`, so the replayed handshake lost the upper 32 flags. The worker then cached reads that should be direct. `K40_dropped_writes_are_published` showed it | The replay sets that flag |
+| The record of a handle can last as long as the handle | `RELEASE` is answered before the close. A worker that was killed in between left a handle that the kernel never releases. It was found while looking for the cause of one `SIGBUS` in the test of kills: a leaked writer keeps reads of dropped bytes failing. That run had no logs, so this is not proven to be its cause | The record is removed before the reply. A resent open releases the handle that has its request id |
+| A test of that leak can use an unlinked file | It passed without the correction, because the kernel forgets the node | An `O_PATH` descriptor keeps the node |
+| A crash ends a process as a kill does | After `SIGABRT`, one worker was not replaced in 60 s, and its supervisor saw no end. By the kernel's design, a core dump first waits for all threads, also with a limit of 0, and a new worker has one that waits for its own lookup. The stacks were not captured | The worker exits in a handler of those signals, so it dumps no core |
+
+From reading: the kernel fails a request that it copies for a thread with a fatal signal. So an upgrade stops the drained worker before it kills it.
+
+## Measurements
+
+An unoptimized build on a host with a load of 80, and three mounts under the byte model: 25 killed workers were replaced in a median of 0.54 s and at most 1.02 s. `upgrade mount` took 0.45 to 1.5 s, which includes the new worker's
+connection to the cluster, during which the old one still serves. The pause of a call and the cost for the hot path are not measured.
+
+## What remains
+
+- The FUSE threads of a worker share one device, where each had a clone. That shares the lock of the kernel's list of unanswered requests.
+- Each cached page is read again after an upgrade. A drained worker could record its fingerprints and sizes.
+- After a crash, stores since the last write-back are dropped although the kernel still has them. A recorded page version would commit them if no other mount has changed the file.
+- Before Linux 6.9 an upgrade would need the worker to stop reading its device, which `fuser` does not offer. A killed worker can also leak the handle of an unanswered open there.
+- From reading: the successor does not know the kernel's size. So an unknown caller's first `RWF_APPEND` at a size that another mount had exceeded before the takeover is not recognized (K1).

@@ -18,6 +18,11 @@ If that request has waited for 1 s, and its caller is named `umount` and has the
 
 A mount cannot identify a caller outside its pid namespace. There, `umount` still needs `--no-canonicalize`.
 
+## Settled as a limit of FUSE
+
+The kernel translates the caller's id into the mount's pid namespace (`pid_nr_ns(task_pid(current), fc->pid_ns)`), so that `GETATTR` has the id 0, and is the same as that of any other `stat` by root. Answering all of those with
+old attributes would be a wrong answer. A supervisor changes nothing: the namespace is that of the process that has mounted.
+
 ## Tests
 
 `K188_umount_command_waits_for_cluster`. `K188_unknown_umount_waits_for_cluster` is expected to fail.

@@ -294,11 +294,11 @@ impl LocalCluster {
     }
 
     pub fn pause_mount(&self, mount: usize) -> Result<()> {
-        self.send_signal(&format!("mount-{mount}"), Signal::STOP)
+        self.send_signal(&format!("mount-{mount}-worker"), Signal::STOP)
     }
 
     pub fn resume_mount(&self, mount: usize) -> Result<()> {
-        self.send_signal(&format!("mount-{mount}"), Signal::CONT)
+        self.send_signal(&format!("mount-{mount}-worker"), Signal::CONT)
     }
 
     fn send_signal(&self, process_name: &str, signal: Signal) -> Result<()> {

@@ -12,16 +12,16 @@ mod inodes;
 mod kernel;
 mod mount;
 mod requests;
+mod takeover;
 
+use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
-use parking_lot::Mutex;
+use fuser::Session;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
-use rustix::mount::UnmountFlags;
 use shinglefs_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SetOnce};
@@ -29,13 +29,14 @@ use tokio::sync::{Semaphore, SetOnce};
 use kernel::barrier::RequestBarrier;
 use kernel::loopback::Loopback;
 use kernel::notify::{Kernel, MAX_WRITE_BACK_COUNT};
+pub use mount::abort::{abort_hung_connection, create_marker};
 pub use mount::commit::{COMMIT_TIMEOUT, request_commit};
+pub use mount::connection::{Connection, ConnectionInfo};
 use mount::point::MountPoint;
 pub use mount::root::MountRoot;
 use mount::services::Services;
-use mount::watchdog;
-pub use mount::watchdog::abort_hung_connection;
 use requests::filesystem::FuseFilesystem;
+pub use takeover::{Inheritance, read_control_address};
 
 #[derive(Clone, Debug)]
 pub struct MountOptions {
@@ -65,8 +66,8 @@ pub struct MountOptions {
     pub is_execution_denied: bool,
     /// The first field of the mount's line in `/proc/mounts`.
     pub source: String,
-    /// If set, the filesystem is mounted here, and the caller moves it to its mount point. It needs root.
-    pub staging_directory: Option<PathBuf>,
+    /// The result of [`read_control_address`].
+    pub control_address: String,
 }
 
 impl Default for MountOptions {
@@ -88,118 +89,91 @@ impl Default for MountOptions {
             is_read_only: false,
             is_execution_denied: false,
             source: "shinglefs".into(),
-            staging_directory: None,
+            control_address: String::new(),
         }
     }
 }
 
-/// A mounted filesystem. Dropping it unmounts the filesystem.
+/// One worker's service of a [`Connection`].
 pub struct Mount {
     services: Weak<Services>,
     mount_point: PathBuf,
     device: (u32, u32),
-    /// `None` after a move.
-    unmounter: Option<Mutex<SessionUnmounter>>,
     session_result: Arc<SetOnce<io::Result<()>>>,
 }
 
-/// Mounts `client` at `mount_point`. A mount by root is open to all users.
-///
-/// Requests run on `runtime`. After the mount has ended, call [`Client::close`], which commits
-/// the writes that are still buffered.
-pub fn mount(
-    client: Client, mount_point: &Path, options: MountOptions, runtime: Handle,
-) -> io::Result<Mount> {
-    let is_root = rustix::process::geteuid().is_root();
-    if is_root {
-        context::host::warn_of_unknown_callers();
-    }
-    let mut config = Config::default();
-    config.mount_options = vec![
-        MountOption::FSName(options.source.clone()),
-        MountOption::Subtype("shinglefs".into()),
-        MountOption::DefaultPermissions,
-        MountOption::NoAtime,
-    ];
-    config
-        .mount_options
-        .extend(if options.is_privileged_content_allowed {
-            [MountOption::Suid, MountOption::Dev]
-        } else {
-            [MountOption::NoSuid, MountOption::NoDev]
-        });
-    config
-        .mount_options
-        .extend(options.is_read_only.then_some(MountOption::RO));
-    config
-        .mount_options
-        .extend(options.is_execution_denied.then_some(MountOption::NoExec));
-    config.acl = if is_root {
-        SessionACL::All
-    } else {
-        SessionACL::Owner
-    };
-    config.n_threads = Some(options.thread_count);
-    config.clone_fd = true;
+/// A [`Mount`] that has not read a request yet.
+pub struct PreparedMount {
+    /// A successor needs them from the first request on.
+    pub records: File,
+    session: Session<FuseFilesystem>,
+    services: Arc<Services>,
+    connection: ConnectionInfo,
+}
 
-    let absolute_path = mount_point.canonicalize()?;
-    let filesystem = FuseFilesystem::default();
-    let first_path = options.staging_directory.as_deref().unwrap_or(mount_point);
-    let mut session = Session::new(filesystem.clone(), first_path, &config)?;
-    let device @ (major, minor) = read_device(first_path)?;
-    let location = Arc::new(MountPoint::new(device, absolute_path.clone()));
-    let kernel = Arc::new(Kernel {
-        features: *filesystem
-            .features
-            .get()
-            .expect("a new session has answered FUSE_INIT"),
-        barrier: RequestBarrier::new(location.clone(), options.thread_count),
-        loopback: Loopback::new(location),
-        write_back_permits: Semaphore::new(MAX_WRITE_BACK_COUNT),
-        direct_reads: Default::default(),
-        notifier: session.notifier(),
-        device: session.as_fd().try_clone_to_owned()?,
-    });
-    let services = filesystem
-        .services
-        .get_or_init(|| Arc::new(Services::new(client, kernel.clone(), &options, runtime)));
-    let write_back = cache::write_back::write_back_periodically(Arc::downgrade(services));
-    services.dispatcher.runtime.spawn(write_back);
-    requests::releases::answer_handle_checks(services);
-    let mount = Mount {
-        mount_point: absolute_path,
-        device,
-        services: Arc::downgrade(services),
-        unmounter: (options.staging_directory.is_none())
-            .then(|| Mutex::new(session.unmount_callable())),
-        session_result: Arc::new(SetOnce::new()),
-    };
-    let session_result = mount.session_result.clone();
-    let run_session = move || {
-        let _marker = watchdog::create_marker(device)
-            .inspect_err(|error| tracing::warn!(%error, "cannot create the connection's marker"));
-        match watchdog::open_abort_file(device).and_then(watchdog::start_watchdog) {
-            // Its standard input stays open for the rest of this process.
-            Ok(child) => std::mem::forget(child),
-            Err(error) => {
-                tracing::warn!(%error, "cannot start the watchdog for connection {minor}")
-            }
+impl PreparedMount {
+    /// Makes the unused `client` ready to answer the requests of `device`, a clone of the connection's.
+    pub async fn new(
+        client: Client, connection: &ConnectionInfo, device: OwnedFd, mut options: MountOptions,
+        inheritance: Option<Inheritance>,
+    ) -> io::Result<Self> {
+        if let Some(inheritance) = &inheritance {
+            let root = inheritance.records.list_values()?.pop();
+            (options.root, _) = root.ok_or_else(|| io::Error::other("the records have no root"))?;
         }
-        drop(session_result.set(session.run()));
-    };
-    std::thread::Builder::new()
-        .name("fuse-session".into())
-        .spawn(run_session)?;
-    // Caches the path now, because a rename in the root would block its lookup.
-    std::thread::Builder::new().spawn(move || kernel.loopback.look_up_directory())?;
-    // `FUSE_INIT` can only lower the readahead, so it is raised through the mount's sysfs entry.
-    let path = format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb");
-    if is_root
-        && let Err(error) = std::fs::write(path, (options.readahead_bytes / 1024).to_string())
-    {
-        tracing::warn!(%error, "cannot set read_ahead_kb of {}", mount_point.display());
+        let (records, filesystem) = (client.records().create_file()?, FuseFilesystem::default());
+        let session = connection.resume_session(filesystem.clone(), &device, &options)?;
+        let location = Arc::new(MountPoint::new(
+            connection.device,
+            connection.mount_point.clone().into(),
+        ));
+        let kernel = Arc::new(Kernel {
+            features: *filesystem
+                .features
+                .get()
+                .expect("a new session has answered FUSE_INIT"),
+            barrier: RequestBarrier::new(location.clone(), options.thread_count),
+            loopback: Loopback::new(location),
+            write_back_permits: Semaphore::new(MAX_WRITE_BACK_COUNT),
+            direct_reads: Default::default(),
+            notifier: session.notifier(),
+            device,
+        });
+        let services = filesystem
+            .services
+            .get_or_init(|| Arc::new(Services::new(client, kernel, &options, Handle::current())));
+        let write_back = cache::write_back::write_back_periodically(Arc::downgrade(services));
+        services.dispatcher.runtime.spawn(write_back);
+        requests::releases::answer_handle_checks(services);
+        if let Some(inheritance) = &inheritance {
+            takeover::take_over(services, inheritance).await?;
+        }
+        Ok(Self {
+            records,
+            session,
+            services: services.clone(),
+            connection: connection.clone(),
+        })
     }
-    Ok(mount)
+
+    /// After the mount has ended, call [`Client::close`], which commits the writes that are still buffered.
+    pub fn serve_requests(self) -> io::Result<Mount> {
+        let mount = Mount {
+            mount_point: self.connection.mount_point.into(),
+            device: self.connection.device,
+            services: Arc::downgrade(&self.services),
+            session_result: Arc::new(SetOnce::new()),
+        };
+        takeover::drop_inherited_pages(&self.services);
+        let (session, session_result) = (self.session, mount.session_result.clone());
+        std::thread::Builder::new()
+            .name("fuse-session".into())
+            .spawn(move || drop(session_result.set(session.run())))?;
+        // Caches the path now, because a rename in the root would block its lookup.
+        let kernel = self.services.kernel.clone();
+        std::thread::Builder::new().spawn(move || kernel.loopback.look_up_directory())?;
+        Ok(mount)
+    }
 }
 
 /// Returns the major and minor number of the filesystem at `path`, without a request to it.
@@ -229,6 +203,8 @@ impl Mount {
         let Some(services) = self.services.upgrade() else {
             return Ok(());
         };
+        // A drain may have preceded the end of the mount.
+        services.dispatcher.gate.reopen();
         let publisher = &services.publisher;
         let result = publisher
             .collect_stores(publisher.list_mapped_files())
@@ -236,23 +212,10 @@ impl Mount {
         result.map_err(|error| io::Error::from_raw_os_error(error.0.code()))
     }
 
-    /// Open files keep using the filesystem. It does not need the cluster.
-    pub fn unmount(&self) -> io::Result<()> {
-        match &self.unmounter {
-            _ if !self.is_attached() => Ok(()),
-            Some(unmounter) => unmounter.lock().unmount(),
-            None => Ok(rustix::mount::unmount(
-                &self.mount_point,
-                UnmountFlags::DETACH,
-            )?),
-        }
-    }
-}
-
-impl Drop for Mount {
-    fn drop(&mut self) {
-        if let Err(error) = self.unmount() {
-            tracing::warn!(%error, "cannot unmount");
-        }
+    /// Commits all writes and stores, and stops answering requests, so that this process can be killed
+    /// without a failed call. After a failure or a cancellation, the mount continues.
+    pub async fn drain_requests(&self) -> io::Result<()> {
+        let services = self.services.upgrade().ok_or(rustix::io::Errno::NOTCONN)?;
+        takeover::drain::drain_requests(&services).await
     }
 }

@@ -136,8 +136,13 @@ pub fn exit_process(result: Result<()>, failure_code: i32) -> ! {
     if let Err(error) = &result {
         let _ = writeln!(io::stderr(), "{ERROR_PREFIX}{error:#}");
     }
+    exit_with_code(result.map_or(failure_code, |()| libc::EXIT_SUCCESS))
+}
+
+/// Does the same without a report.
+pub fn exit_with_code(code: i32) -> ! {
     // SAFETY: the call has no precondition.
-    unsafe { libc::_exit(result.map_or(failure_code, |()| libc::EXIT_SUCCESS)) }
+    unsafe { libc::_exit(code) }
 }
 
 pub fn count_cores() -> usize {

@@ -31,6 +31,19 @@ def list_mount_points():
     return [re.sub(r"\\([0-7]{3})", lambda match: chr(int(match[1], 8)), path) for path in paths]
 
 
+def list_process_tree(pid):
+    children = []
+    for path in glob.glob(f"/proc/{pid}/task/*/children"):
+        with contextlib.suppress(OSError):
+            children += read_text(path).split()
+    return [pid, *(found for child in children for found in list_process_tree(int(child)))]
+
+
+def get_server_pid(pid):
+    """Return the worker of the mount that process `pid` has started, or `pid` without children."""
+    return list_process_tree(pid)[-1]
+
+
 def has_runnable_thread(pid):
     for path in glob.glob(f"/proc/{pid}/task/*/stat"):
         with contextlib.suppress(OSError):
@@ -52,7 +65,8 @@ class Cluster:
 
     def remove_cluster(self):
         pid_paths = glob.glob("*.pid", root_dir=f"{self.directory}/pids")
-        for path in pid_paths:
+        # A worker that is killed before its supervisor is replaced.
+        for path in sorted(pid_paths, key=len):
             self.send_signal(path.removesuffix(".pid"), signal.SIGKILL)
         for path in reversed(list_mount_points()):
             if path.startswith(f"{self.base_directory}/"):
@@ -186,25 +200,43 @@ class Cluster:
         kind, _, index = name.partition("-")
         return os.getgid() if kind == "admin" else FIRST_GROUP_IDS[kind] + int(index)
 
-    def get_pid(self, name):
-        """Return the pid of process `name`, or None unless it runs and belongs to this cluster."""
+    def get_main_pid(self, name):
+        """Return the pid in the file of `name`, or None unless it runs and belongs to this cluster.
+
+        For a mount, that is the supervisor.
+        """
         with contextlib.suppress(OSError, ValueError):
             pid = int(read_text(f"{self.directory}/pids/{name}.pid"))
             return pid if self.directory in read_text(f"/proc/{pid}/cmdline") else None
 
+    def get_pid(self, name):
+        """Return the process that does the work of `name`, which for a mount is its worker."""
+        return (self.list_pids(name) or [None])[-1]
+
+    def list_pids(self, name):
+        if not (pid := self.get_main_pid(name)):
+            return []
+        return [pid] if name.startswith("node-") else list_process_tree(pid)
+
     def send_signal(self, name, number):
-        if pid := self.get_pid(name):
+        """Signal all processes of `name`, parents first, so that no worker is replaced."""
+        pids = self.list_pids(name)
+        for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
-            # The threads of a process keep running until the scheduler has run one for the signal.
-            if number == signal.SIGSTOP:
-                wait_until(lambda: not has_runnable_thread(pid), 10, 0.001)
+        # The threads of a process keep running until the scheduler has run one for the signal.
+        if number == signal.SIGSTOP:
+            wait_until(lambda: not any(map(has_runnable_thread, pids)), 10, 0.001)
 
     def stop_processes(self, names, number=signal.SIGTERM):
         """Send signal `number` to all processes, and wait for their exits."""
-        descriptors = [os.pidfd_open(pid) for pid in map(self.get_pid, names) if pid]
+        descriptors = []
+        for pid in (pid for name in names for pid in self.list_pids(name)):
+            with contextlib.suppress(ProcessLookupError):
+                descriptors.append(os.pidfd_open(pid))
         for descriptor in descriptors:
-            signal.pidfd_send_signal(descriptor, number)
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(descriptor, number)
         for descriptor in descriptors:
             select.select([descriptor], [], [], 30)
             os.close(descriptor)
@@ -242,6 +274,18 @@ class Cluster:
         self.start_process(f"mount-{index}", arguments, environment)
         if not wait_until(lambda: path in list_mount_points(), 90, 0.05):
             raise RuntimeError(f"{path} was not mounted within 90 s")
+
+    def upgrade_mount(self, index=0):
+        check_success(self.run_binary("upgrade", "mount", self.mounts[index]))
+
+    def kill_worker(self, index=0, number=signal.SIGKILL):
+        """End the worker of a mount, and return once the supervisor has started another."""
+        name = f"mount-{index}"
+        supervisor, pid = self.get_main_pid(name), self.get_pid(name)
+        assert pid != supervisor, f"{name} has no worker"
+        os.kill(pid, number)
+        if not wait_until(lambda: self.get_pid(name) not in (pid, supervisor), 60, 0.005):
+            raise RuntimeError(f"worker {pid} of {name} was not replaced within 60 s")
 
     def format_drive(self, node, drive):
         """Erase a drive of a stopped node."""

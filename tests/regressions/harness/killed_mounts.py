@@ -10,7 +10,6 @@ import threading
 import time
 
 from harness.calls import get_outcome, wait_until
-from harness.commands import run_command
 from harness.files import MIB, write_file
 from harness.libc import LIBC, MNT_DETACH, MNT_FORCE, call_kernel
 
@@ -32,17 +31,17 @@ def emulate_hung_process(pid):
     LIBC.pthread_exit(None)
 
 
-def check_killed_mount(cluster, is_watchdog_killed, is_restarted):
+def check_killed_mount(cluster, is_worker_killed, is_restarted):
     """Return a message if the reader of that page, or the writer that invalidates it, hangs."""
     (mount, other_mount), pid = cluster.mounts, cluster.get_pid("mount-0")
     write_file(f"{mount}/ready", b"")
-    if is_restarted or not is_watchdog_killed:
+    if is_restarted or not is_worker_killed:
         # On Linux 7.3, the kill ends that wait, so the remedies would not be needed.
         multiprocessing.Process(target=emulate_hung_process, args=(pid,)).start()
     write_file(f"{other_mount}/file", b"x" * (16 * MIB + 100))
     writer, reader = (os.open(f"{mount}/file", flags) for flags in (os.O_WRONLY, os.O_RDWR))
     mapping = mmap.mmap(reader, 0)
-    watchdog_pids = run_command("pgrep", "--parent", pid)[1].split() * is_watchdog_killed
+    killed_pids = [cluster.get_main_pid("mount-0"), *[pid] * is_worker_killed]
     for node in range(NODE_COUNT):
         cluster.send_signal(f"node-{node}", signal.SIGSTOP)
     callers = [
@@ -52,8 +51,11 @@ def check_killed_mount(cluster, is_watchdog_killed, is_restarted):
     for caller in callers:
         caller.start()
         time.sleep(2)
-    for killed_pid in [*watchdog_pids, pid]:
-        os.kill(int(killed_pid), signal.SIGKILL)
+    if is_worker_killed:
+        # Neither process may run between the two kills.
+        cluster.send_signal("mount-0", signal.SIGSTOP)
+    for killed_pid in reversed(killed_pids):
+        os.kill(killed_pid, signal.SIGKILL)
     for node in range(NODE_COUNT):
         cluster.send_signal(f"node-{node}", signal.SIGCONT)
     if is_restarted:

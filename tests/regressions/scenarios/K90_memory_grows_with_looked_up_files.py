@@ -9,6 +9,7 @@ import subprocess
 import tarfile
 import time
 
+from harness.cluster import get_server_pid
 from harness.commands import BINARY
 from harness.files import MIB, read_file
 from harness.scenario import IS_CONTROL, run_scenario
@@ -61,14 +62,14 @@ def test_memory(cluster):
     try:
         while not os.path.ismount(mount) and process.poll() is None:
             time.sleep(0.1)
-        initial_mib = get_anonymous_mib(process.pid)
+        initial_mib = get_anonymous_mib(get_server_pid(process.pid))
         directories = [
             f"{mount}/corpus/{0 if IS_CONTROL else index}" for index in range(DIRECTORY_COUNT)
         ]
         with concurrent.futures.ThreadPoolExecutor(8) as executor:
             list(executor.map(stat_files, directories))
         time.sleep(15)
-        final_mib = get_anonymous_mib(process.pid)
+        final_mib = get_anonymous_mib(get_server_pid(process.pid))
     finally:
         process.kill()
     print(

@@ -133,11 +133,6 @@ impl InheritedLocks {
         self.records.is_empty()
     }
 
-    pub fn get_last_file_id(&self) -> u64 {
-        let locks = self.records.values().flat_map(|record| &record.locks);
-        locks.map(|(_, file_id)| *file_id).max().unwrap_or(0)
-    }
-
     /// Gives the open inodes of `shard` their locks, or the ended session of lost ones, and releases all others.
     pub fn adopt_locks(
         &self,

@@ -132,11 +132,8 @@ impl Client {
             writes.record_drops(&self.state.pipeline, &attributes, lifetime);
             open_files(others);
         }
-        let last_id = files.keys().last().copied().unwrap_or(0);
-        self.state
-            .open_inodes
-            .lock()
-            .skip_file_ids(last_id.max(locks.get_last_file_id()));
+        // A resent release can name any earlier id. The mount id is random.
+        (self.state.open_inodes.lock()).skip_file_ids(self.mount_id() >> 2);
 
         if !locks.is_empty() {
             // While it held an exclusive lock, each mutation of a predecessor had this deadline.

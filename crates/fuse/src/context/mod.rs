@@ -30,6 +30,16 @@ pub struct RequestContext {
 }
 
 impl RequestContext {
+    /// Stands for an earlier request of a process, whose group is not known.
+    pub fn from_process(uid: u32, process_id: Option<i32>) -> Self {
+        Self {
+            uid,
+            gid: u32::MAX,
+            supplementary_gid: None,
+            caller: process_id.and_then(|id| Caller::from_thread_id(id as u32)),
+        }
+    }
+
     pub fn from_request(request: &Request) -> Self {
         Self {
             uid: request.uid().unwrap_or(u32::MAX),

@@ -17,6 +17,8 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use shinglefs_client::{Record, RecordKind, RecordStore, RecordValue};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 
@@ -35,6 +37,37 @@ struct Node {
     lookup_count: u64,
     /// The kernel never uses it again, even if the trash restores the directory.
     is_removed: bool,
+    record: Record,
+}
+
+/// Its first counter is the lookup count, and its second is 1 while its location names it.
+#[derive(Serialize, Deserialize)]
+pub struct RecordedDirectoryNode {
+    id: u64,
+    attributes: Attributes,
+    location: (u64, Bytes),
+    is_removed: bool,
+}
+
+impl RecordValue for RecordedDirectoryNode {
+    const KIND: RecordKind = RecordKind::DirectoryNode;
+}
+
+impl Node {
+    fn update_record(&mut self, store: &RecordStore, id: INodeNo) {
+        let value = RecordedDirectoryNode {
+            id: id.0,
+            attributes: self.attributes,
+            location: (self.location.0.0, self.location.1.clone()),
+            is_removed: self.is_removed,
+        };
+        store.set_value(&mut self.record, &value);
+    }
+
+    fn set_lookup_count(&mut self, lookup_count: u64) {
+        self.lookup_count = lookup_count;
+        self.record.set_counter(0, lookup_count);
+    }
 }
 
 #[derive(Default)]
@@ -45,6 +78,7 @@ pub struct DirectoryNodes {
     ids_by_location: FxHashMap<Location, INodeNo>,
     handle_counts: FxHashMap<INodeNo, usize>,
     alias_count: u64,
+    records: RecordStore,
 }
 
 /// Converts the `attributes` of a directory for a node that the kernel has seen removed. That node has no
@@ -61,10 +95,37 @@ pub fn convert_for_removed_node(attributes: Attributes) -> Attributes {
 }
 
 impl DirectoryNodes {
-    pub fn new(root: MountRoot) -> Self {
+    pub fn new(root: MountRoot, records: RecordStore) -> Self {
         Self {
             root,
+            records,
             ..Self::default()
+        }
+    }
+
+    /// Adds a node of a predecessor.
+    pub fn adopt_node(
+        &mut self, value: RecordedDirectoryNode, [lookup_count, is_named, _]: [u64; 3],
+    ) {
+        let (id, location) = (
+            INodeNo(value.id),
+            (INodeNo(value.location.0), value.location.1),
+        );
+        if id.0 & ALIAS_BIT != 0 {
+            self.alias_count = self.alias_count.max(id.0 & !ALIAS_BIT);
+        }
+        if lookup_count == 0 {
+            return;
+        }
+        let other_id = self.find_node(&location);
+        self.insert_node(id, location.clone(), value.attributes);
+        (self.nodes.entry(id)).and_modify(|node| node.set_lookup_count(lookup_count));
+        if value.is_removed {
+            self.record_removal(id);
+        }
+        if is_named == 0 {
+            self.clear_location(&location, id);
+            other_id.inspect(|other_id| self.move_node(*other_id, location));
         }
     }
 
@@ -158,12 +219,15 @@ impl DirectoryNodes {
     }
 
     fn insert_node(&mut self, id: INodeNo, location: Location, attributes: Attributes) -> INodeNo {
-        let node = Node {
+        let mut node = Node {
             attributes,
             location: location.clone(),
-            lookup_count: 1,
+            lookup_count: 0,
             is_removed: false,
+            record: Record::default(),
         };
+        node.update_record(&self.records, id);
+        node.set_lookup_count(1);
         self.nodes.insert(id, node);
         if attributes.kind == FileKind::Directory {
             self.ids_by_inode
@@ -178,7 +242,7 @@ impl DirectoryNodes {
     pub fn count_lookup(&mut self, id: INodeNo) {
         self.nodes
             .entry(id)
-            .and_modify(|node| node.lookup_count += 1);
+            .and_modify(|node| node.set_lookup_count(node.lookup_count + 1));
     }
 
     /// Returns `None` for the root, and for a directory that this mount has removed.
@@ -237,7 +301,7 @@ impl DirectoryNodes {
         let id = self.list_nodes(directory).last().copied();
         let (ancestor, relative_path) = self.join_names(id.unwrap_or(INodeNo(0)));
         let mut path = match ancestor == INodeNo::ROOT {
-            true => self.root.path.clone(),
+            true => PathBuf::from(&self.root.path),
             false => "...".into(),
         };
         path.extend(&relative_path);
@@ -253,22 +317,26 @@ impl DirectoryNodes {
     pub fn clear_location(&mut self, location: &Location, id: INodeNo) {
         if self.find_node(location) == Some(id) {
             self.ids_by_location.remove(location);
+            self.nodes
+                .get(&id)
+                .inspect(|node| node.record.set_counter(1, 0));
         }
     }
 
     /// Records that this mount has removed or replaced the directory `id`.
     pub fn record_removal(&mut self, id: INodeNo) {
         self.remove_location(id);
-        self.nodes
-            .entry(id)
-            .and_modify(|node| node.is_removed = true);
+        self.nodes.entry(id).and_modify(|node| {
+            node.is_removed = true;
+            node.update_record(&self.records, id);
+        });
     }
 
     pub fn forget_lookups(&mut self, id: INodeNo, lookup_count: u64) {
         let Some(node) = self.nodes.get_mut(&id) else {
             return;
         };
-        node.lookup_count = node.lookup_count.saturating_sub(lookup_count);
+        node.set_lookup_count(node.lookup_count.saturating_sub(lookup_count));
         if node.lookup_count == 0 {
             let inode = node.attributes.inode;
             self.remove_location(id);
@@ -285,8 +353,16 @@ impl DirectoryNodes {
     pub fn move_node(&mut self, id: INodeNo, location: Location) {
         self.remove_location(id);
         if let Some(node) = self.nodes.get_mut(&id) {
-            self.ids_by_location.insert(location.clone(), id);
-            node.location = location;
+            let other_id = self.ids_by_location.insert(location.clone(), id);
+            if std::mem::replace(&mut node.location, location) != node.location {
+                node.update_record(&self.records, id);
+            }
+            node.record.set_counter(1, 1);
+            if let Some(other) = other_id.filter(|other_id| *other_id != id) {
+                self.nodes
+                    .get(&other)
+                    .inspect(|node| node.record.set_counter(1, 0));
+            }
         }
     }
 

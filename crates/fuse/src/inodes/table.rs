@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,7 +11,8 @@ use std::time::Instant;
 use fuser::INodeNo;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use shinglefs_client::Client;
+use serde::{Deserialize, Serialize};
+use shinglefs_client::{Client, InheritedRecords, Record, RecordKind, RecordValue};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 use tokio_util::task::AbortOnDropHandle;
@@ -24,6 +26,7 @@ use crate::inodes::limit::{NodeLimit, evict_nodes};
 use crate::kernel::loopback::DIRECTORY_NODE;
 use crate::kernel::notify::{Kernel, run_kernel_call};
 use crate::requests::permissions::KernelPermissions;
+use crate::takeover::create_unknown_state;
 
 pub type LocationHash = u64;
 
@@ -46,9 +49,27 @@ pub struct Node {
     pub cache: Option<Arc<PageCache>>,
     /// A task that keeps the file alive on its shard.
     pub hold: Option<AbortOnDropHandle<()>>,
+    record: Record,
+}
+
+/// What the first lookup has found. Its first counter is the lookup count.
+#[derive(Serialize, Deserialize)]
+struct RecordedNode {
+    id: u64,
+    location: LocationHash,
+    attributes: Attributes,
+}
+
+impl RecordValue for RecordedNode {
+    const KIND: RecordKind = RecordKind::Node;
 }
 
 impl Node {
+    fn set_lookup_count(&mut self, lookup_count: u64) {
+        self.lookup_count = lookup_count;
+        self.record.set_counter(0, lookup_count);
+    }
+
     pub fn add_parent(&mut self, parent: InodeId) {
         self.parent.take_if(|known_parent| *known_parent != parent);
     }
@@ -81,7 +102,10 @@ impl Nodes {
         let limit = NodeLimit::new(options.node_bytes);
         client.limit_leases(limit.max_count);
         Self {
-            directories: RwLock::new(DirectoryNodes::new(options.root.clone())),
+            directories: RwLock::new(DirectoryNodes::new(
+                options.root.clone(),
+                client.records().clone(),
+            )),
             inodes: Mutex::default(),
             loopback_lookup_count: AtomicU64::new(0),
             limit: limit.into(),
@@ -157,8 +181,10 @@ impl Nodes {
         id
     }
 
-    fn add_node_lookup(&self, id: INodeNo, location: &Location, attributes: &Attributes) {
-        let (parent, location) = (self.get_inode(location.0), self.hash_location(location));
+    fn create_node(
+        &self, id: INodeNo, parent: Option<InodeId>, location: LocationHash,
+        attributes: &Attributes,
+    ) -> Node {
         let create_cache = || {
             Arc::new(PageCache::new(
                 self.client.clone(),
@@ -166,15 +192,14 @@ impl Nodes {
                 attributes,
             ))
         };
-        let mut inodes = self.inodes.lock();
-        if self.limit.lock().record_count(inodes.len()) {
-            let nodes = Vec::from_iter(inodes.keys().step_by(2).map(|id| INodeNo(id.0)));
-            let kernel = self.kernel.clone();
-            tokio::spawn(run_kernel_call(move || evict_nodes(&kernel, &nodes)));
-        }
-        let node = inodes.entry(InodeId(id.0)).or_insert_with(|| Node {
+        let value = RecordedNode {
+            id: id.0,
+            location,
+            attributes: *attributes,
+        };
+        Node {
             lookup_count: 0,
-            parent: Some(parent),
+            parent,
             location,
             permissions: KernelPermissions::new(attributes.permissions()),
             attributes: (attributes.kind != FileKind::Regular).then(|| Box::new(*attributes)),
@@ -183,8 +208,40 @@ impl Nodes {
             cache: (attributes.kind == FileKind::Regular).then(create_cache),
             hold: None,
             removal_count: 0,
-        });
-        node.lookup_count += 1;
+            record: self.client.records().add_record(&value, [0; 3]),
+        }
+    }
+
+    /// Adds the nodes of a predecessor.
+    pub fn adopt_nodes(&self, records: &InheritedRecords) -> io::Result<()> {
+        for (value, counters) in records.list_values()? {
+            self.directories.write().adopt_node(value, counters);
+        }
+        let mut inodes = self.inodes.lock();
+        for (value, [lookup_count, ..]) in records.list_values::<RecordedNode>()? {
+            let mut node =
+                self.create_node(INodeNo(value.id), None, value.location, &value.attributes);
+            node.set_lookup_count(lookup_count);
+            node.permissions = KernelPermissions::new_unapplied(value.attributes.permissions());
+            if let Some(cache) = &node.cache {
+                *cache.state.lock() = create_unknown_state();
+            }
+            inodes.extend((lookup_count > 0).then_some((InodeId(value.id), node)));
+        }
+        Ok(())
+    }
+
+    fn add_node_lookup(&self, id: INodeNo, location: &Location, attributes: &Attributes) {
+        let (parent, location) = (self.get_inode(location.0), self.hash_location(location));
+        let mut inodes = self.inodes.lock();
+        if self.limit.lock().record_count(inodes.len()) {
+            let nodes = Vec::from_iter(inodes.keys().step_by(2).map(|id| INodeNo(id.0)));
+            let kernel = self.kernel.clone();
+            tokio::spawn(run_kernel_call(move || evict_nodes(&kernel, &nodes)));
+        }
+        let node = (inodes.entry(InodeId(id.0)))
+            .or_insert_with(|| self.create_node(id, Some(parent), location, attributes));
+        node.set_lookup_count(node.lookup_count + 1);
         node.location = location;
         node.add_parent(parent);
         node.record_attributes(attributes, None);
@@ -201,8 +258,10 @@ impl Nodes {
         }
         let mut directories = self.directories.write();
         directories.count_lookup(node);
-        self.access_node(InodeId(node.0), |node| node.lookup_count += 1)
-            .is_some()
+        self.access_node(InodeId(node.0), |node| {
+            node.set_lookup_count(node.lookup_count + 1)
+        })
+        .is_some()
     }
 
     /// Whether the kernel holds [`DIRECTORY_NODE`], so that a loopback call needs no lock of the root.
@@ -212,13 +271,15 @@ impl Nodes {
 
     pub fn forget_lookups(&self, node: INodeNo, lookup_count: u64) {
         if node == DIRECTORY_NODE {
-            self.loopback_lookup_count.fetch_sub(lookup_count, Relaxed);
+            // The count includes the lookups of a predecessor.
+            let subtract = |count: u64| Some(count.saturating_sub(lookup_count));
+            let _ = (self.loopback_lookup_count).fetch_update(Relaxed, Relaxed, subtract);
         }
         let mut directories = self.directories.write();
         directories.forget_lookups(node, lookup_count);
         if let Entry::Occupied(mut entry) = self.inodes.lock().entry(InodeId(node.0)) {
             let node = entry.get_mut();
-            node.lookup_count = node.lookup_count.saturating_sub(lookup_count);
+            node.set_lookup_count(node.lookup_count.saturating_sub(lookup_count));
             if node.lookup_count == 0 {
                 entry.remove();
             }

@@ -1,7 +1,7 @@
 //! The features and limits that the mount requests in `FUSE_INIT`.
 
 use std::io;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use fuser::{InitFlags, KernelConfig, Version};
 
@@ -42,8 +42,12 @@ pub struct KernelFeatures {
 }
 
 /// The kernel ends a direct request after this many pages of the caller's memory, or later.
-pub static REQUEST_PAGE_COUNT: LazyLock<usize> =
-    LazyLock::new(|| count_request_pages(rustix::param::page_size(), read_max_page_count()));
+pub static REQUEST_PAGE_COUNT: LazyLock<usize> = LazyLock::new(|| {
+    let count_pages = || count_request_pages(rustix::param::page_size(), read_max_page_count());
+    *NEGOTIATED_PAGE_COUNT.get_or_init(count_pages)
+});
+/// A worker sets it to the count at the time of the mount, because a later change of the limit does not apply.
+pub static NEGOTIATED_PAGE_COUNT: OnceLock<usize> = OnceLock::new();
 
 /// `FUSE_INIT` asks for the pages of [`MAX_REQUEST_BYTES`], and the kernel silently grants up to `limit`.
 fn count_request_pages(page_bytes: usize, limit: Option<usize>) -> usize {
@@ -66,8 +70,6 @@ pub fn request_capabilities(config: &mut KernelConfig) -> io::Result<KernelFeatu
     config
         .set_congestion_threshold(CONGESTION_REQUEST_COUNT)
         .expect("congestion_threshold is positive");
-    // A later change of the limit does not apply to this connection.
-    LazyLock::force(&REQUEST_PAGE_COUNT);
     Ok(KernelFeatures {
         is_flush_optional: config.kernel_abi() >= LINUX_5_16_VERSION,
         is_direct_handle_mappable: capabilities.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP),

@@ -1,8 +1,9 @@
 //! Sets up the FUSE connection and the services of one mount.
 
+pub(crate) mod abort;
 pub(crate) mod capabilities;
 pub(crate) mod commit;
+pub(crate) mod connection;
 pub(crate) mod point;
 pub(crate) mod root;
 pub(crate) mod services;
-pub(crate) mod watchdog;

@@ -1,19 +1,25 @@
 //! The directory that a mount shows at its mount point.
 
+use std::ffi::OsString;
 use std::io;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Component, Path};
 
-use shinglefs_client::Client;
+use serde::{Deserialize, Serialize};
+use shinglefs_client::{Client, RecordKind, RecordValue};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::FileKind;
 
 use crate::convert::to_bytes;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MountRoot {
     pub(crate) inode: InodeId,
     /// From the root of the filesystem, at the time of the mount.
-    pub(crate) path: PathBuf,
+    pub(crate) path: OsString,
+}
+
+impl RecordValue for MountRoot {
+    const KIND: RecordKind = RecordKind::Root;
 }
 
 impl Default for MountRoot {
@@ -33,7 +39,7 @@ impl MountRoot {
                 Component::ParentDir => return Err(io::Error::other("the path contains `..`")),
                 _ => continue,
             };
-            root.path.push(name);
+            root.path = Path::new(&root.path).join(name).into();
             let entry = client.look_up(root.inode, to_bytes(name)).await;
             let attributes = entry.map_err(io::Error::other)?;
             if attributes.kind != FileKind::Directory {

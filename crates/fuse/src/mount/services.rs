@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use fuser::FileHandle;
-use shinglefs_client::Client;
+use bytes::Bytes;
+use fuser::{FileHandle, RequestId};
+use shinglefs_client::{Client, Record};
 use tokio::runtime::Handle;
 
 use crate::MountOptions;
@@ -15,7 +16,7 @@ use crate::kernel::notify::Kernel;
 use crate::requests::attributes::InodeAttributes;
 use crate::requests::busy_poll::BusyPoller;
 use crate::requests::directories::DirectoryHandles;
-use crate::requests::dispatch::Dispatcher;
+use crate::requests::dispatch::{Dispatcher, poll_or_spawn};
 use crate::requests::entries::Entries;
 use crate::requests::files::FileHandles;
 use crate::requests::lock_holders::{Fence, LockHolders};
@@ -38,6 +39,8 @@ pub struct Services {
     pub directories: DirectoryHandles,
     pub writer: FileWriter,
     pub publisher: Publisher,
+    pub control_address: Bytes,
+    _root_record: Record,
 }
 
 impl Services {
@@ -100,6 +103,8 @@ impl Services {
                 entries: entries.clone(),
                 permissions: permissions.clone(),
             },
+            control_address: options.control_address.clone().into(),
+            _root_record: client.records().add_record(&options.root, [0; 3]),
             client,
             kernel,
             nodes,
@@ -109,10 +114,24 @@ impl Services {
         }
     }
 
-    pub fn record_opener(&self, handle: FileHandle, sender: RequestContext) {
+    pub fn record_opener(&self, handle: FileHandle, sender: RequestContext, request_id: RequestId) {
         self.files.record_opener(handle, sender.caller);
         if let Some(open) = self.files.find_file(handle) {
             self.lock_holders.record_opener(&open, sender);
+            open.record_handle(sender.uid, request_id);
+        }
+    }
+
+    /// Calls `send_reply` once no request and no successor can find `handle`, and then closes it.
+    pub fn release_file(&self, handle: FileHandle, send_reply: impl FnOnce()) {
+        let open = self.files.remove_file(handle).inspect(|open| {
+            open.record.lock().take();
+            self.lock_holders.remove_handle(open);
+        });
+        send_reply();
+        if let Some(open) = open {
+            let _context = self.dispatcher.runtime.enter();
+            poll_or_spawn(async move { open.close_file().await });
         }
     }
 

@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use fuser::{Errno, FileHandle, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use shinglefs_client::{Client, Directory, OpenHandle};
+use serde::{Deserialize, Serialize};
+use shinglefs_client::{Client, Directory, OpenHandle, Record, RecordKind, RecordValue};
 use shinglefs_protocol::file::DirectoryEntry;
 use shinglefs_protocol::{Error, FileError, InodeId};
 
@@ -17,6 +18,19 @@ struct OpenDirectory {
     listing: Arc<Directory>,
     /// Keeps the attributes on the shard after a removal. `None` if the inode was deleted before the open.
     _handle: Option<OpenHandle>,
+    _record: Record,
+}
+
+/// The kernel keeps the position of a listing.
+#[derive(Serialize, Deserialize)]
+pub struct RecordedDirectoryHandle {
+    handle: u64,
+    node: u64,
+    pub inode: InodeId,
+}
+
+impl RecordValue for RecordedDirectoryHandle {
+    const KIND: RecordKind = RecordKind::DirectoryHandle;
 }
 
 pub struct DirectoryHandles {
@@ -29,10 +43,11 @@ pub struct DirectoryHandles {
 impl DirectoryHandles {
     pub fn new(client: Client, nodes: Arc<Nodes>) -> Self {
         Self {
+            // The mount id is random, so no predecessor has used these.
+            next_handle: AtomicU64::new(client.mount_id() >> 2),
             client,
             nodes,
             directories: Mutex::default(),
-            next_handle: AtomicU64::new(0),
         }
     }
 
@@ -43,13 +58,29 @@ impl DirectoryHandles {
             result => Some(result?),
         };
         let handle = self.next_handle.fetch_add(1, Ordering::Relaxed);
-        let directory = OpenDirectory {
-            listing: Arc::new(self.client.open_directory(inode)),
-            _handle: shard_handle,
-        };
-        self.directories.lock().insert(handle, directory);
-        self.nodes.directories.write().add_handle(node);
+        let node = node.0;
+        self.add_handle(
+            RecordedDirectoryHandle {
+                handle,
+                node,
+                inode,
+            },
+            shard_handle,
+        );
         Ok(FileHandle(handle))
+    }
+
+    pub fn add_handle(&self, value: RecordedDirectoryHandle, shard_handle: Option<OpenHandle>) {
+        let directory = OpenDirectory {
+            listing: Arc::new(self.client.open_directory(value.inode)),
+            _handle: shard_handle,
+            _record: self.client.records().add_record(&value, [0; 3]),
+        };
+        self.directories.lock().insert(value.handle, directory);
+        self.nodes
+            .directories
+            .write()
+            .add_handle(INodeNo(value.node));
     }
 
     /// Returns the directory's parent, and up to `max_count` entries.
@@ -69,7 +100,9 @@ impl DirectoryHandles {
     }
 
     pub fn release_directory(&self, node: INodeNo, handle: FileHandle) {
-        self.nodes.directories.write().remove_handle(node);
-        self.directories.lock().remove(&handle.0);
+        // A predecessor may have released it without a reply.
+        if self.directories.lock().remove(&handle.0).is_some() {
+            self.nodes.directories.write().remove_handle(node);
+        }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, RequestId};
@@ -15,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::context::callers::Caller;
 use crate::convert::RequestResult;
+use crate::takeover::gate::{Admission, RequestClass, RequestGate};
 
 /// The kernel interrupts a request only for its first signal, and does not say whether that is fatal.
 /// So a waiting request checks its caller at this interval.
@@ -35,6 +37,15 @@ pub enum RequestKind {
     Commit,
 }
 
+impl RequestKind {
+    pub fn get_class(self) -> RequestClass {
+        match self {
+            Self::Mutation | Self::Write => RequestClass::Change,
+            Self::Repeatable | Self::Commit => RequestClass::Other,
+        }
+    }
+}
+
 /// Polls `task` once on this thread, and spawns it unless that completes it.
 pub fn poll_or_spawn(task: impl Future<Output = ()> + Send + 'static) {
     let mut task = Box::pin(task);
@@ -45,6 +56,7 @@ pub fn poll_or_spawn(task: impl Future<Output = ()> + Send + 'static) {
 
 pub struct Dispatcher {
     pub runtime: Handle,
+    pub gate: Arc<RequestGate>,
     /// When each recently interrupted request was interrupted.
     interrupt_times: watch::Sender<BTreeMap<u64, Instant>>,
 }
@@ -53,12 +65,13 @@ impl Dispatcher {
     pub fn new(runtime: Handle) -> Self {
         Self {
             runtime,
+            gate: Arc::default(),
             interrupt_times: watch::Sender::default(),
         }
     }
 
     pub fn run_request<T: Send>(
-        &self, caller: Option<Caller>, kind: RequestKind,
+        &self, caller: Option<Caller>, kind: RequestKind, mut admission: Admission,
         operation: impl Future<Output = RequestResult<T>> + Send + 'static,
         respond: impl FnOnce(RequestResult<T>) + Send + 'static,
     ) {
@@ -68,6 +81,11 @@ impl Dispatcher {
             RequestKind::Mutation | RequestKind::Write | RequestKind::Commit => Errno::EIO,
         };
         poll_or_spawn(async move {
+            if admission.is_in_doubt {
+                return respond(Err(Errno::EIO.into()));
+            } else if !admission.is_admitted() {
+                Box::pin(admission.wait_for_admission()).await;
+            }
             let abandonment = async {
                 sleep(KILL_POLL_INTERVAL).await;
                 while !caller.is_some_and(Caller::is_killed) {
@@ -85,6 +103,7 @@ impl Dispatcher {
                 operation.set(None);
             }
             respond(result.unwrap_or(Err(errno.into())));
+            drop(admission);
             if let Some(operation) = operation.as_pin_mut() {
                 let _ = operation.await;
             }

@@ -41,7 +41,6 @@ use crate::mount::services::Services;
 use crate::requests::accounting::Call;
 use crate::requests::attributes::AttributeChange;
 use crate::requests::dispatch::RequestKind::{Commit, Mutation, Repeatable, Write};
-use crate::requests::dispatch::poll_or_spawn;
 use crate::requests::entries::NewContent;
 use crate::requests::files::{OpenRequest, get_required_access};
 use crate::requests::locks::{create_flock, create_range_lock, send_conflict, set_lock};
@@ -52,6 +51,8 @@ use crate::requests::replies::{
 };
 use crate::requests::write::WriteRequest;
 use crate::requests::xattrs::{Xattrs, is_xattr_readable};
+use crate::takeover::gate::{RequestClass, get_original_id};
+use crate::takeover::{CONTROL_XATTR, find_opened_handle};
 
 /// `FUSE_INIT` sets `features`. The caller then sets `services`, before the session runs.
 #[derive(Clone, Default)]
@@ -67,7 +68,12 @@ macro_rules! dispatch {
     ($context:tt, $call:expr, |$services:ident| $operation:expr, $respond:expr) => {
         dispatch!($context, $call, |$services| $operation, $respond, |_| 0)
     };
-    (($self:ident, $request:ident, $kind:expr, $node:expr, $reply:ident), $call:expr, |$services:ident| $operation:expr, $respond:expr, $count_bytes:expr) => {{
+    (($self:ident, $request:ident, $kind:expr, $node:expr, $reply:ident), $($rest:tt)*) => {{
+        let gate = &$self.get_services().dispatcher.gate;
+        let admission = gate.create_admission($request, $kind.get_class());
+        dispatch!(($self, $request, $kind, $node, $reply, admission), $($rest)*)
+    }};
+    (($self:ident, $request:ident, $kind:expr, $node:expr, $reply:ident, $admission:ident), $call:expr, |$services:ident| $operation:expr, $respond:expr, $count_bytes:expr) => {{
         let $services = $self.get_services().clone();
         let (entries, call) = ($services.entries.clone(), $call);
         let (requester, fence_services) =
@@ -75,6 +81,7 @@ macro_rules! dispatch {
         $self.get_services().dispatcher.run_request(
             requester.caller,
             $kind,
+            $admission,
             async move {
                 let operation = async move {
                     let value = $operation;
@@ -123,6 +130,17 @@ impl FuseFilesystem {
 
     fn is_loopback_request(&self, request: &Request) -> bool {
         (self.get_services().kernel.loopback.find_call(request)).is_some()
+    }
+
+    /// Releases the handle that a predecessor has opened for `request` without a reply. Returns the id to record.
+    fn begin_open(&self, request: &Request) -> RequestId {
+        let (services, id) = (self.get_services(), get_original_id(request));
+        if id != request.request_id()
+            && let Some(handle) = find_opened_handle(services, id)
+        {
+            services.release_file(handle, || ());
+        }
+        id
     }
 
     fn create_entry(
@@ -495,7 +513,10 @@ impl Filesystem for FuseFilesystem {
         if let Some(call) = self.get_services().kernel.loopback.find_call(request) {
             return call.answer_open(reply);
         }
-        let requester = RequestContext::from_request(request);
+        let (requester, id) = (
+            RequestContext::from_request(request),
+            self.begin_open(request),
+        );
         let respond = |reply: ReplyOpen, (handle, flags)| reply.opened(handle, flags);
         dispatch!(
             (self, request, Repeatable, node, reply),
@@ -507,7 +528,7 @@ impl Filesystem for FuseFilesystem {
                     .await?;
                 services.entries.prepare_open(node).await;
                 let handle = services.files.open_file(InodeId(node.0), flags).await?;
-                services.record_opener(handle.0, requester);
+                services.record_opener(handle.0, requester, id);
                 handle
             },
             respond
@@ -526,14 +547,17 @@ impl Filesystem for FuseFilesystem {
             owner,
         );
         let open = OpenRequest::new(request, owner, flags, is_unprivileged);
-        let sender = RequestContext::from_request(request);
+        let (sender, id) = (
+            RequestContext::from_request(request),
+            self.begin_open(request),
+        );
         dispatch!(
             (self, request, Mutation, parent, reply),
             Call::start(request, Operation::Create),
             |services| {
                 let (attributes, handle) =
                     services.files.create_file(parent, new_inode, open).await?;
-                services.record_opener(handle.0, sender);
+                services.record_opener(handle.0, sender, id);
                 (attributes, handle)
             },
             send_created_file
@@ -551,7 +575,10 @@ impl Filesystem for FuseFilesystem {
             owner,
         );
         let open = OpenRequest::new(request, owner, flags, false);
-        let sender = RequestContext::from_request(request);
+        let (sender, id) = (
+            RequestContext::from_request(request),
+            self.begin_open(request),
+        );
         // The kernel decrements the link count of this reply.
         let respond = |reply, (attributes, handle)| {
             send_created_file(
@@ -571,7 +598,7 @@ impl Filesystem for FuseFilesystem {
             |services| {
                 let (attributes, handle) =
                     services.files.create_file(parent, new_inode, open).await?;
-                services.record_opener(handle.0, sender);
+                services.record_opener(handle.0, sender, id);
                 if !has_flag(flags, OFlags::EXCL) {
                     (services.publisher).record_unnamed_file(attributes.inode, parent);
                 }
@@ -599,8 +626,14 @@ impl Filesystem for FuseFilesystem {
             (self.get_services().lock_holders)
                 .add_mapper(&open, RequestContext::from_request(request));
         }
+        let class = match owner.is_none() && open.cache.state.lock().is_mappable() {
+            true => RequestClass::Fill,
+            false => RequestClass::Other,
+        };
+        let mut admission = (self.get_services().dispatcher.gate).create_admission(request, class);
+        admission.locked_range = Some((open.cache.inode, range.clone()));
         dispatch!(
-            (self, request, Repeatable, node, reply),
+            (self, request, Repeatable, node, reply, admission),
             Call::start(request, Operation::Read),
             |services| match owner {
                 Some(_) =>
@@ -636,7 +669,7 @@ impl Filesystem for FuseFilesystem {
                 .write()
                 .insert(handle.0);
             open.cache.state.lock().may_be_mapped = true;
-            (open.cache.racing_requests).record_write_back(request.request_id(), range.clone());
+            (open.cache.racing_requests).record_write_back(get_original_id(request), range.clone());
             let (write_back, data) = (
                 open.file.begin_change(ChangeKind::WriteBack, range.clone()),
                 writer.stalled_writes.hold_data(data),
@@ -654,6 +687,17 @@ impl Filesystem for FuseFilesystem {
                 |_| length_bytes.into()
             );
         }
+        let mut admission = dispatcher
+            .gate
+            .create_admission(request, RequestClass::Change);
+        if admission.is_in_doubt {
+            open.record_failed_write(range.end);
+            return reply.error(Errno::EIO);
+        } else if !admission.is_admitted() && open.is_inside_append() {
+            admission.force_admission();
+        }
+        admission.locked_range =
+            (owner.is_none()).then(|| (open.cache.inode, range.end - 1..range.end));
         let is_unprivileged = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let requester = RequestContext::from_request(request);
         let locks = (self.get_services().lock_holders).try_require_locks(&open, requester);
@@ -661,7 +705,7 @@ impl Filesystem for FuseFilesystem {
             thread: requester.caller,
             is_fenced: locks.is_none(),
             is_direct: has_flag(flags, OFlags::DIRECT),
-            id: request.request_id(),
+            id: get_original_id(request),
             range,
             is_append: has_flag(flags, OFlags::APPEND),
             // The bits of `O_SYNC` include that of `O_DSYNC`.
@@ -669,6 +713,24 @@ impl Filesystem for FuseFilesystem {
             is_cached: owner.is_none(),
             caller: UnprivilegedCaller::from_request(request, is_unprivileged),
         };
+        if !admission.is_admitted() {
+            let data = writer.stalled_writes.hold_data(data);
+            return dispatch!(
+                (self, request, Write, node, reply, admission),
+                call,
+                |services| {
+                    let fence = services.create_fence(Some(requester));
+                    Box::pin(
+                        services
+                            .writer
+                            .run_deferred_write(&open, write, data?, fence),
+                    )
+                    .await?
+                },
+                ReplyWrite::written,
+                |written_bytes: &u32| u64::from(*written_bytes)
+            );
+        }
         let is_positioned = !write.is_cached && !write.is_append;
         let handoff = (is_positioned.then(|| open.cache.begin_handoff(handle.0))).flatten();
         let write = writer.begin_write(&open, write, data);
@@ -677,7 +739,7 @@ impl Filesystem for FuseFilesystem {
             return call.record_reply(client, length_bytes.into());
         }
         dispatch!(
-            (self, request, Write, node, reply),
+            (self, request, Write, node, reply, admission),
             call,
             |services| {
                 let fence = services.create_fence(Some(requester));
@@ -726,14 +788,7 @@ impl Filesystem for FuseFilesystem {
         &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>,
         _: bool, reply: ReplyEmpty,
     ) {
-        let services = self.get_services();
-        let open = (services.files.remove_file(handle))
-            .inspect(|open| services.lock_holders.remove_handle(open));
-        reply.ok();
-        if let Some(open) = open {
-            let _context = services.dispatcher.runtime.enter();
-            poll_or_spawn(async move { open.close_file().await });
-        }
+        self.get_services().release_file(handle, || reply.ok());
     }
 
     fn fsync(
@@ -881,6 +936,10 @@ impl Filesystem for FuseFilesystem {
         if name == WAIT_HISTORY_XATTR {
             let history = self.get_services().client.activity().waits().get_history();
             return send_xattr(reply, codec::encode(&history).into(), capacity_bytes);
+        }
+        if name == CONTROL_XATTR {
+            let address = self.get_services().control_address.clone();
+            return send_xattr(reply, address, capacity_bytes);
         }
         if name == COMMIT_XATTR {
             return dispatch!(

@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
-use shinglefs_client::{Client, ExclusiveLock, LockRequirement};
+use serde::{Deserialize, Serialize};
+use shinglefs_client::{Client, ExclusiveLock, LockRequirement, Record, RecordKind, RecordValue};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{FileLock, LockMode};
 use tokio::time::{Instant, sleep};
@@ -41,8 +42,16 @@ type HandleSet = BTreeSet<(InodeId, u64)>;
 /// Those who hold an exclusive lock.
 struct Holder {
     lock: Arc<ExclusiveLock>,
+    identity: HolderIdentity,
+    record: Record,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct HolderIdentity {
     inode: InodeId,
-    handle: u64,
+    pub handle: u64,
+    /// It has the lock's owner.
+    request: FileLock,
     /// The processes that have opened the handle or taken the lock. Their descendants count as holders
     /// too, as do those of a process that has inherited a descriptor of the file.
     process_ids: BTreeSet<i32>,
@@ -56,6 +65,18 @@ struct Holder {
     fork_parent_ids: BTreeSet<i32>,
     /// The handles that any of `process_ids` may have inherited.
     inherited_handles: HandleSet,
+}
+
+impl RecordValue for HolderIdentity {
+    const KIND: RecordKind = RecordKind::LockHolder;
+}
+
+impl std::ops::Deref for Holder {
+    type Target = HolderIdentity;
+
+    fn deref(&self) -> &HolderIdentity {
+        &self.identity
+    }
 }
 
 #[derive(Default)]
@@ -172,6 +193,25 @@ impl LockHolders {
         handles
     }
 
+    /// Call it once any lock has been taken through `open`.
+    pub fn watch_locks(&self, open: &Arc<OpenFile>) {
+        (self.state.lock().cache_tasks.entry(open.file.id())).or_insert_with(|| {
+            AbortOnDropHandle::new(tokio::spawn(drop_unconfirmed_pages(Arc::downgrade(open))))
+        });
+    }
+
+    /// Adds a holder that a predecessor has recorded, unless its lock has been released.
+    pub fn adopt_holder(&self, open: &OpenFile, identity: HolderIdentity) {
+        if let Some(lock) = open.file.find_exclusive_lock(&identity.request) {
+            let record = self.client.records().add_record(&identity, [0; 3]);
+            self.state.lock().holders.push(Holder {
+                lock,
+                identity,
+                record,
+            });
+        }
+    }
+
     /// Records that `sender` has set `request` through `open`.
     pub fn add_lock(
         &self, open: &Arc<OpenFile>, sender: RequestContext, request: &FileLock,
@@ -181,9 +221,7 @@ impl LockHolders {
             return;
         }
         let (inode, handle) = (open.cache.inode, open.file.id());
-        (self.state.lock().cache_tasks.entry(handle)).or_insert_with(|| {
-            AbortOnDropHandle::new(tokio::spawn(drop_unconfirmed_pages(Arc::downgrade(open))))
-        });
+        self.watch_locks(open);
         let lock = open.file.find_exclusive_lock(request);
         let Some(lock) = lock.filter(|_| request.mode == LockMode::Exclusive) else {
             return;
@@ -199,24 +237,36 @@ impl LockHolders {
         holders.retain(|holder| !holder.lock.is_released());
         let index = (holders.iter()).position(|holder| Arc::ptr_eq(&holder.lock, &lock));
         let index = index.unwrap_or_else(|| {
-            holders.push(Holder {
-                lock,
+            let identity = HolderIdentity {
                 inode,
                 handle,
+                request: *request,
                 process_ids: BTreeSet::new(),
                 has_unknown_process: false,
                 uids: BTreeSet::new(),
                 open_time: compute_open_time(open),
                 fork_parent_ids: BTreeSet::new(),
                 inherited_handles: HandleSet::new(),
+            };
+            let record = Record::default();
+            holders.push(Holder {
+                lock,
+                identity,
+                record,
             });
             holders.len() - 1
         });
-        (holders[index].process_ids).extend(process_ids.into_iter().flatten());
-        holders[index].fork_parent_ids.extend(fork_parent_ids);
-        holders[index].inherited_handles.extend(inherited_handles);
-        holders[index].has_unknown_process |= process_ids.contains(&None);
-        holders[index].uids.insert(sender.uid);
+        let Holder {
+            identity, record, ..
+        } = &mut holders[index];
+        identity
+            .process_ids
+            .extend(process_ids.into_iter().flatten());
+        identity.fork_parent_ids.extend(fork_parent_ids);
+        identity.inherited_handles.extend(inherited_handles);
+        identity.has_unknown_process |= process_ids.contains(&None);
+        identity.uids.insert(sender.uid);
+        self.client.records().set_value(record, identity);
     }
 
     pub fn record_opener(&self, open: &OpenFile, sender: RequestContext) {

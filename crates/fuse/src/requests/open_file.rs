@@ -6,9 +6,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fuser::{Errno, LockOwner, OpenFlags};
+use fuser::{Errno, LockOwner, OpenFlags, RequestId};
+use parking_lot::Mutex;
 use rustix::fs::OFlags;
-use shinglefs_client::{Access, Client, ErrorReport, File, SeekTarget};
+use shinglefs_client::{Access, Client, ErrorReport, File, Record, SeekTarget};
 use shinglefs_protocol::file::Attributes;
 use tokio_util::task::TaskTracker;
 
@@ -31,6 +32,9 @@ pub struct OpenFile {
     pub file: File,
     pub cache: Arc<PageCache>,
     pub mode: HandleMode,
+    pub flags: OpenFlags,
+    /// With the id of the request that has opened the handle. It is removed before the reply to the release.
+    pub record: Mutex<Option<(RequestId, Record)>>,
     pub append_order: AppendOrder,
     pub unflushed_writes: UnflushedWrites,
     pub fills: TaskTracker,
@@ -60,6 +64,8 @@ impl OpenFile {
             file,
             cache,
             mode,
+            flags,
+            record: Mutex::default(),
             append_order: AppendOrder::default(),
             unflushed_writes: UnflushedWrites::default(),
             fills: TaskTracker::new(),

@@ -68,6 +68,14 @@ impl KernelPermissions {
         }
     }
 
+    /// For a node of which a predecessor may have reported other permissions.
+    pub fn new_unapplied(latest: Permissions) -> Self {
+        Self {
+            is_applied: false,
+            ..Self::new(latest)
+        }
+    }
+
     /// Returns whether no reply to a later request has overtaken this one.
     pub fn record_report(
         &mut self, permissions: Permissions, request_time: Option<Instant>,

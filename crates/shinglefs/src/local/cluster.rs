@@ -128,6 +128,16 @@ impl LocalProcesses {
         (nodes.iter()).try_for_each(|node| self.nodes[node.0 as usize].start(self.uses_huge_pages))
     }
 
+    pub async fn list_running_mounts(&self) -> Vec<&Path> {
+        let mut mount_points = Vec::new();
+        for (daemon, mount_point) in &self.mounts {
+            if daemon.is_running().await && is_mounted(mount_point) {
+                mount_points.push(mount_point.as_path());
+            }
+        }
+        mount_points
+    }
+
     /// Starts the mounts that are dead or were unmounted, and waits until they answer.
     pub async fn start_mounts(&mut self) -> Result<()> {
         let mut mount_points = Vec::new();

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use procfs::process::{Process, StatFlags};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::mount::MAX_SHUTDOWN_TIME;
+use crate::mount::{MAX_SHUTDOWN_TIME, WORKER_PID_FILE_VARIABLE};
 use crate::process::{ERROR_PREFIX, wait_until};
 
 /// How long the kernel may take to release the resources of a killed process.
@@ -62,6 +62,13 @@ impl Daemon {
             arguments,
             child: None,
         }
+    }
+
+    /// Only a mount writes it.
+    fn get_worker_pid_path(&self) -> PathBuf {
+        let mut path = self.pid_path.with_extension("").into_os_string();
+        path.push("-worker.pid");
+        path.into()
     }
 
     fn get_state(&self) -> State {
@@ -119,6 +126,7 @@ impl Daemon {
         let mut command = Command::new(std::env::current_exe()?);
         command
             .args(&self.arguments)
+            .env(WORKER_PID_FILE_VARIABLE, self.get_worker_pid_path())
             .current_dir("/")
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
@@ -204,9 +212,11 @@ impl Daemon {
                 );
             }
         }
-        if self.pid_path.exists() {
-            fs::remove_file(&self.pid_path)
-                .with_context(|| format!("cannot delete {}", self.pid_path.display()))?;
+        for path in [&self.get_worker_pid_path(), &self.pid_path] {
+            if path.exists() {
+                fs::remove_file(path)
+                    .with_context(|| format!("cannot delete {}", path.display()))?;
+            }
         }
         Ok(())
     }

@@ -43,7 +43,7 @@ pub enum LocalCommand {
         #[command(flatten)]
         flags: LocalFlags,
     },
-    /// Restart the nodes in turn with this binary, while the mounts keep running
+    /// Move the nodes and then the mounts to this binary in turn, while programs keep running
     Upgrade {
         /// Directory of the cluster
         #[arg(long = "dir", value_name = "DIR")]

@@ -1,4 +1,4 @@
-//! `local upgrade`: restarts the nodes of a running local cluster in turn, with the calling binary.
+//! `local upgrade`: moves the nodes and then the mounts of a running local cluster to the calling binary, in turn.
 //!
 //! A node is stopped only in maintenance mode, so it leads no group and its data is not rebuilt. After a
 //! failure or an interruption it stays in that mode, and the next run, by either binary, begins with it.
@@ -16,6 +16,7 @@ use super::settings::LocalFlags;
 use crate::admin::{CALL_TIMEOUT, Connector, load_admin_config};
 use crate::config::Period;
 use crate::init::ADMIN_CONFIG_NAME;
+use crate::mount::upgrade_mount;
 use crate::operations::maintenance::{enter_maintenance, leave_maintenance};
 use crate::operations::topology::wait_until_healthy;
 use crate::operations::upgrade::describe_upgrade;
@@ -48,12 +49,15 @@ pub async fn upgrade_cluster(directory: &Path, flags: &LocalFlags, timeout: Peri
         processes: LocalProcesses::new(directory, flags),
         timeout,
     };
-    restart.restart_all_nodes(&map).await.context(
+    let upgrade = async {
+        restart.restart_all_nodes(&map).await?;
+        restart.upgrade_mounts().await
+    };
+    let mount_count = upgrade.await.context(
         "the upgrade is incomplete; run this command again, or with the old binary to roll back",
     )?;
     print_line(format!(
-        "All {} nodes run this binary, and the cluster is healthy.\n\
-         The mounts were not upgraded: each keeps its binary until it is unmounted and mounted again.\n{}",
+        "All {} nodes and {mount_count} mounts run this binary, and the cluster is healthy.\n{}",
         map.nodes.len(),
         describe_upgrade(&restart.cluster).await?
     ))
@@ -106,6 +110,17 @@ impl RollingRestart {
             }
         }
         Ok(())
+    }
+
+    /// Returns their number.
+    async fn upgrade_mounts(&self) -> Result<usize> {
+        let mount_points = self.processes.list_running_mounts().await;
+        for path in &mount_points {
+            let upgrade = tokio::time::timeout(self.timeout.0, upgrade_mount(path));
+            (upgrade.await).with_context(|| format!("{} does not answer", path.display()))??;
+            print_line(format!("Upgraded {}.", path.display()))?;
+        }
+        Ok(mount_points.len())
     }
 
     async fn restart_nodes(&mut self, nodes: &[NodeId]) -> Result<()> {

@@ -1,6 +1,7 @@
-//! `upgrade status` and `upgrade finalize`.
+//! `upgrade status`, `upgrade mount` and `upgrade finalize`.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use shinglefs_cluster::{ClusterClient, fetch_node_versions};
@@ -10,12 +11,18 @@ use super::mounts::{fetch_mounts, format_location};
 use super::{DRY_RUN_NOTICE, format_table, request_change, wait_for_completion};
 use crate::admin::AdminArguments;
 use crate::config::Period;
+use crate::mount::upgrade_mount;
 use crate::process::print_line;
 
 #[derive(clap::Subcommand)]
 pub enum UpgradeCommand {
     /// Show the active protocol version, and the versions of each node and mount
     Status(AdminArguments),
+    /// Make a mount of this host run this binary, while its programs continue
+    Mount {
+        /// Its mount point
+        mount_point: PathBuf,
+    },
     /// Activate the version of this binary. No process can return to the old binary afterwards
     Finalize {
         #[command(flatten)]
@@ -115,6 +122,13 @@ pub async fn run_upgrade(command: UpgradeCommand) -> Result<()> {
             let survey = VersionSurvey::fetch_versions(&admin.connect().await?).await?;
             print_line(survey.format_processes())?;
             print_line(survey.describe_state())
+        }
+        UpgradeCommand::Mount { mount_point } => {
+            let process_id = upgrade_mount(&mount_point).await?;
+            let path = mount_point.display();
+            print_line(format!(
+                "{path} is served by this binary, as process {process_id}."
+            ))
         }
         UpgradeCommand::Finalize {
             admin,

@@ -140,22 +140,22 @@ fn mixed_releases_serve_jobs_and_roll_back_until_the_upgrade_is_finalized() {
     assert_error(run_new("upgrade finalize"), "7 processes may lack");
 
     let output = upgrade_nodes(&new_binary, &cluster);
-    assert!(output.contains("0 nodes and 2 mounts"), "{output}");
+    assert!(output.contains("All 5 nodes and 2 mounts run"), "{output}");
     assert_rules(&new_binary, &cluster, old_version);
+    let upgrade_mount = |binary| {
+        let mut command = Command::new(binary);
+        command
+            .args(["upgrade", "mount"])
+            .arg(cluster.mount_path(1));
+        run_under_load(&cluster, || command.output().unwrap())
+    };
+    assert_success(upgrade_mount(&old_binary));
     assert_error(run_new("upgrade finalize"), "mnt/1\" supports version");
     assert_error(cluster.run_admin("upgrade finalize"), "with the new binary");
-    for mount in 0..2 {
-        assert_success(
-            Command::new("umount")
-                .arg(cluster.mount_path(mount))
-                .output()
-                .unwrap(),
-        );
-    }
-    assert_success(run_new("local up"));
+    assert_success(upgrade_mount(&new_binary));
 
     upgrade_nodes(&old_binary, &cluster);
-    assert_error(run_new("upgrade finalize"), "5 processes may lack");
+    assert_error(run_new("upgrade finalize"), "7 processes may lack");
     upgrade_nodes(&new_binary, &cluster);
     cluster.kill_node(3).unwrap();
     assert_error(run_new("upgrade finalize"), "node 3 must be started");
@@ -167,6 +167,7 @@ fn mixed_releases_serve_jobs_and_roll_back_until_the_upgrade_is_finalized() {
     let advice =
         format!("this process needs a release with the cluster's active version {new_version}");
     assert_error(cluster.run_local("upgrade"), &advice);
+    assert_error(upgrade_mount(&old_binary), "the old worker continues");
     assert!(
         list_node_binaries(&cluster)
             .iter()

@@ -1,4 +1,4 @@
-//! One `shinglefs mount` process.
+//! The processes of one `shinglefs mount`.
 
 use std::fs::{self, File};
 use std::io;
@@ -63,8 +63,11 @@ impl Mount {
         })
     }
 
+    /// Returns the worker.
     pub fn get_pid(&self) -> Pid {
-        Pid::from_child(&self.process.lock().unwrap())
+        let supervisor = self.process.lock().unwrap().id();
+        let children = fs::read_to_string(format!("/proc/{supervisor}/task/{supervisor}/children"));
+        Pid::from_raw(children.unwrap().trim().parse().unwrap()).unwrap()
     }
 
     pub fn pause_process(&self) -> Result<()> {
@@ -78,10 +81,12 @@ impl Mount {
     pub fn end_process(&self, signal: Signal) -> Result<()> {
         let mut process = self.process.lock().unwrap();
         if process.try_wait()?.is_none() {
-            for signal in [signal, Signal::CONT] {
-                kill_process(Pid::from_child(&process), signal)?;
-            }
+            kill_process(Pid::from_child(&process), signal)?;
             process.wait()?;
+            // The worker of a killed supervisor ends by itself.
+            wait_until("the mount has ended", || {
+                Ok(signal != Signal::KILL || rustix::fs::statfs(&self.path).is_err())
+            })?;
         }
         Ok(())
     }

@@ -223,6 +223,17 @@ fn filter_caller(
     })
 }
 
+impl OpenFile {
+    /// Call it before the error reply to a write that ends at `end_offset`.
+    pub fn record_failed_write(&self, end_offset: u64) {
+        self.whole_appends.end_call();
+        self.record_append_progress();
+        self.append_order.record_failure(end_offset);
+        (self.may_undo_write).fetch_or(!self.mode.is_cached, Ordering::Relaxed);
+        self.file.record_error_report(ErrorReport::Explicit);
+    }
+}
+
 impl FileWriter {
     /// Does all of a write that needs no wait. Returns `None` if that completes it.
     pub fn begin_write(
@@ -308,6 +319,18 @@ impl FileWriter {
         })
     }
 
+    /// Does all of a write that a drain has held back. Returns the number of written bytes.
+    pub async fn run_deferred_write(
+        &self, open: &Arc<OpenFile>, mut request: WriteRequest, data: StalledData, fence: Fence<'_>,
+    ) -> RequestResult<u32> {
+        request.is_fenced = true;
+        let loaded_data = data.load_data(LoadPurpose::Inspection).await?;
+        let write = self.begin_write(open, request, &loaded_data.0);
+        drop((loaded_data, data));
+        self.finish_write(open, write.expect("a fenced write waits"), fence)
+            .await
+    }
+
     /// Returns the number of written bytes.
     pub async fn finish_write(
         &self, open: &Arc<OpenFile>, write: UnfinishedWrite, fence: Fence<'_>,
@@ -355,13 +378,7 @@ impl FileWriter {
             data,
         } = write;
         let (range, cache) = (&request.range.clone(), &open.cache);
-        let failure_guard = scopeguard::guard((), |()| {
-            open.whole_appends.end_call();
-            open.append_order.record_failure(range.end);
-            open.may_undo_write
-                .fetch_or(!open.mode.is_cached, Ordering::Relaxed);
-            open.file.record_error_report(ErrorReport::Explicit);
-        });
+        let failure_guard = scopeguard::guard((), |()| open.record_failed_write(range.end));
         let mut change = Some(change);
         if let Some(stalled) = data? {
             // Its predecessors may wait for a lease.
@@ -436,6 +453,7 @@ impl FileWriter {
                 (selected_data, _record_permit) = selection.await;
                 record = (selected_data.len() != data.len()).then_some(selected_data);
             }
+            open.record_append_progress();
             if appender.is_some()
                 && open.whole_appends.has_unbuffered_remainder()
                 && (call.is_some() || request.may_have_successor())

@@ -50,6 +50,18 @@ impl OpenRecord {
         });
     }
 
+    pub fn is_open(&self) -> bool {
+        self.0.lock().is_some()
+    }
+
+    /// Releases the lease once no call is in progress.
+    pub async fn end_record(cache: &Arc<PageCache>) {
+        if cache.open_record.is_open() {
+            let _inode_lock = wait_for_call(cache).await;
+            cache.open_record.0.lock().take();
+        }
+    }
+
     /// Call it when `handle` has been released, which follows the end of its calls.
     pub fn close_handle(&self, handle: u64) {
         self.0.lock().take_if(|holder| holder.handle == handle);

@@ -1,29 +1,33 @@
 //! `mount`: serves one FUSE mount until it is unmounted or the process gets a signal.
 //!
-//! Shutdown takes bounded time also without a cluster. Buffered writes that cannot be committed in
-//! that time were never acknowledged by `fsync` or `close`; their loss is the process's error.
+//! The command's own process is the supervisor. It runs the same command line again as each worker.
+
+mod messages;
+mod supervisor;
+mod supervisor_link;
+mod upgrade;
+mod worker;
+mod worker_process;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::FutureExt;
 use shinglefs_client::{Client, ClientConfig};
-use shinglefs_fuse::{Mount, MountOptions, MountRoot, abort_hung_connection, read_device};
+use shinglefs_fuse::{MountOptions, abort_hung_connection};
 use shinglefs_protocol::Role;
-use shinglefs_protocol::activity::MountIdentity;
-use tokio::runtime::Handle;
-use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::admin::Connector;
-use crate::config::{Budgets, ConfigFile, MountConfig, Period, format_hex_id};
+use crate::config::{Budgets, ConfigFile, MountConfig, Period};
 use crate::credential_updates::{follow_renewals, follow_revocations};
-use crate::mount_point::{
-    check_fuse_device, detach_mount, is_dead_mount, is_fuse_mount, replace_dead_mount,
-};
-use crate::process::{
-    count_cores, get_host_memory_bytes, limit_free_memory, run_on_workers, watch_termination,
-};
+use crate::mount_point::{check_fuse_device, is_dead_mount, is_fuse_mount};
+use crate::process::{count_cores, get_host_memory_bytes, limit_free_memory, run_on_workers};
+pub use upgrade::upgrade_mount;
+
+/// It is set in a worker, whose standard input leads to its supervisor.
+const WORKER_VARIABLE: &str = "SHINGLEFS_MOUNT_WORKER";
+/// Names a file that the supervisor keeps the process id of its worker in.
+pub const WORKER_PID_FILE_VARIABLE: &str = "SHINGLEFS_WORKER_PID_FILE";
 
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
 /// Sessions and segment leases that are not released in this time expire by themselves.
@@ -94,6 +98,9 @@ impl std::str::FromStr for MountFlags {
 }
 
 pub fn run_mount(arguments: MountArguments) -> Result<()> {
+    if std::env::var_os(WORKER_VARIABLE).is_some() {
+        return worker::run_worker(&arguments);
+    }
     let config = MountConfig::load(&arguments.config)?;
     check_fuse_device()?;
     let mount_point = resolve_mount_point(&arguments.mount_point)?;
@@ -102,11 +109,8 @@ pub fn run_mount(arguments: MountArguments) -> Result<()> {
         "{} is already a FUSE mount; unmount it first",
         mount_point.display()
     );
-    let worker_count = count_workers(&config);
-    run_on_workers(
-        worker_count,
-        serve_mount(&config, &mount_point, &arguments, worker_count),
-    )
+    let options = create_options(&config, &arguments);
+    run_on_workers(1, supervisor::supervise_mount(&mount_point, &options))
 }
 
 /// Also accepts the mount that a killed process has left at `path`.
@@ -124,26 +128,6 @@ pub fn resolve_mount_point(path: &Path) -> Result<PathBuf> {
         path.display()
     );
     Ok(resolved)
-}
-
-/// A dead mount stays until now, so that programs get errors instead of the directory below it.
-fn attach_mount(client: Client, mount_point: &Path, mut options: MountOptions) -> Result<Mount> {
-    let start_session =
-        |options| shinglefs_fuse::mount(client, mount_point, options, Handle::current());
-    if !is_dead_mount(mount_point) {
-        return Ok(start_session(options)?);
-    } else if !rustix::process::geteuid().is_root() {
-        // `fusermount3` can neither move a mount nor cover a dead one.
-        detach_mount(mount_point)?;
-        return Ok(start_session(options)?);
-    }
-    // A `TempDir` would be removed recursively, even with the filesystem on it.
-    let directory = tempfile::tempdir()?.keep();
-    options.staging_directory = Some(directory.clone());
-    let result = (start_session(options).map_err(Into::into))
-        .and_then(|mount| replace_dead_mount(&directory, mount_point).map(|()| mount));
-    let _ = std::fs::remove_dir(directory);
-    result
 }
 
 pub fn count_workers(config: &MountConfig) -> usize {
@@ -179,16 +163,8 @@ fn get_budgets(config: &MountConfig) -> Budgets {
     }
 }
 
-async fn serve_mount(
-    config: &MountConfig,
-    mount_point: &Path,
-    arguments: &MountArguments,
-    worker_count: usize,
-) -> Result<()> {
-    let (client, settings) = (
-        connect_client(config, arguments.timeout).await?,
-        &config.mount_settings,
-    );
+fn create_options(config: &MountConfig, arguments: &MountArguments) -> MountOptions {
+    let (settings, worker_count) = (&config.mount_settings, count_workers(config));
     let mut options = MountOptions::default();
     options.thread_count = options.thread_count.min(worker_count);
     // The kernel does not overlap reads with a readahead below two pages.
@@ -205,63 +181,5 @@ async fn serve_mount(
     options.is_read_only = arguments.flags.is_read_only;
     options.is_execution_denied = arguments.flags.is_execution_denied;
     options.source = arguments.source.clone();
-    let path = &arguments.flags.subdirectory;
-    options.root = timeout(arguments.timeout.0, MountRoot::resolve_path(&client, path))
-        .await
-        .unwrap_or_else(|error| Err(error.into()))
-        .with_context(|| format!("cannot mount the subdirectory {path:?}"))?;
-    let identity = MountIdentity {
-        mount_id: client.mount_id(),
-        host: rustix::system::uname().nodename().to_string_lossy().into(),
-        mount_point: mount_point.display().to_string(),
-        process_id: std::process::id(),
-    };
-
-    let dead_device = is_dead_mount(mount_point).then(|| read_device(mount_point));
-    let termination = watch_termination()?;
-    let mount = attach_mount(client.clone(), mount_point, options)
-        .with_context(|| format!("cannot mount at {}", mount_point.display()))?;
-    tracing::info!(mount_point = %mount_point.display(), id = format_hex_id(identity.mount_id), "mounted");
-    sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot notify systemd")?;
-    let mut maps = client.cluster().watch_map();
-    let session_result = tokio::select! {
-        result = mount.wait() => result.context("the FUSE session failed"),
-        () = termination => Ok(()),
-        never = client.activity().send_reports(&identity) => match never {},
-        true = maps.wait_for(|map| map.evicted_mounts.contains(&identity.mount_id)).map(|result| result.is_ok()) => {
-            // Without an unmount, programs get errors instead of the directory below the mount point.
-            std::mem::forget(mount);
-            bail!("an administrator has evicted this mount")
-        }
-    };
-
-    let deadline = Instant::now() + FLUSH_TIMEOUT;
-    // Before Linux 6.16, this needs the mount point.
-    let collection_result = timeout_at(deadline, mount.collect_stores()).await;
-    let unmount_result = session_result.and(mount.unmount().or_else(|_| detach_mount(mount_point)));
-    if dead_device == Some(read_device(mount_point)) {
-        while is_dead_mount(mount_point) && detach_mount(mount_point).is_ok() {}
-    }
-    // A detached mount still serves its open descriptors.
-    client.refuse_writes();
-    let flush_result = timeout_at(deadline, client.flush_all()).await;
-    let (close_result, _) = tokio::join!(
-        timeout(CLOSE_TIMEOUT, client.close()),
-        timeout(
-            CLOSE_TIMEOUT,
-            client.activity().send_report(&identity, true)
-        )
-    );
-    if close_result.is_err() {
-        tracing::warn!("the sessions were not closed within {CLOSE_TIMEOUT:?}");
-    }
-    flush_result
-        .with_context(|| format!("buffered writes were not committed within {FLUSH_TIMEOUT:?}"))?
-        .and(close_result.unwrap_or(Ok(())))
-        .context("cannot commit buffered writes")?;
-    collection_result
-        .unwrap_or_else(|error| Err(error.into()))
-        .context("cannot write back the shared mappings")?;
-    tracing::info!("unmounted");
-    unmount_result
+    options
 }

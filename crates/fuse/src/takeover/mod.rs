@@ -1,0 +1,206 @@
+//! Lets a worker continue the nodes, handles and locks of its predecessor; see `journal/mount-supervisor.md`.
+//!
+//! Invariants:
+//! - What the kernel can refer to is recorded before the reply that tells it.
+//! - Nothing is known of the pages and sizes that the kernel has from a predecessor.
+
+pub(crate) mod drain;
+pub(crate) mod gate;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use fuser::{FileHandle, OpenFlags, RequestId};
+use serde::{Deserialize, Serialize};
+use shinglefs_client::{Access, FileDescription, InheritedRecords, RecordKind, RecordValue};
+use shinglefs_protocol::file::MAX_FILE_SIZE_BYTES;
+
+use crate::cache::state::{CacheState, HandleMode};
+use crate::context::RequestContext;
+use crate::mount::services::Services;
+use crate::requests::directories::RecordedDirectoryHandle;
+use crate::requests::lock_holders::HolderIdentity;
+use crate::requests::open_file::OpenFile;
+
+/// Its value is the address of the mount's supervisor.
+pub const CONTROL_XATTR: &str = "system.shinglefs.supervisor";
+
+pub fn read_control_address(path: &Path) -> io::Result<Vec<u8>> {
+    let mut buffer = [0; 128];
+    let length_bytes = rustix::fs::getxattr(path, CONTROL_XATTR, &mut buffer)?;
+    Ok(buffer[..length_bytes].to_vec())
+}
+
+/// What a worker gets from the earlier ones of its mount.
+pub struct Inheritance {
+    pub records: InheritedRecords,
+    pub mount_ids: Vec<u64>,
+    /// Whether none of them has begun a change that is still unanswered.
+    pub is_drained: bool,
+}
+
+/// Its first counter is 1 while the handle's next write would repeat bytes of an append.
+#[derive(Serialize, Deserialize)]
+struct RecordedFileHandle {
+    file: FileDescription,
+    request_id: u64,
+    flags: i32,
+    is_cached: bool,
+    is_mappable: bool,
+    opener_uid: u32,
+    opener_process_id: Option<i32>,
+}
+
+impl RecordValue for RecordedFileHandle {
+    const KIND: RecordKind = RecordKind::FileHandle;
+}
+
+impl OpenFile {
+    /// Call it before the reply to the open.
+    pub fn record_handle(&self, opener_uid: u32, request_id: RequestId) {
+        let value = RecordedFileHandle {
+            file: self.file.describe_handle(),
+            request_id: request_id.0,
+            flags: self.flags.0,
+            is_cached: self.mode.is_cached,
+            is_mappable: self.mode.is_mappable,
+            opener_uid,
+            opener_process_id: self.opener_process_id.get().copied(),
+        };
+        let record = self.cache.client.records().add_record(&value, [0; 3]);
+        *self.record.lock() = Some((request_id, record));
+    }
+
+    /// Call it when the remainder of an append has changed.
+    pub fn record_append_progress(&self) {
+        let has_remainder = self.whole_appends.has_buffered_remainder();
+        (self.record.lock().as_ref())
+            .inspect(|(_, record)| record.set_counter(0, has_remainder.into()));
+    }
+
+    /// Whether the next write may belong to a call that has begun.
+    pub fn is_inside_append(&self) -> bool {
+        self.whole_appends.has_buffered_remainder() || self.cache.open_record.is_open()
+    }
+}
+
+pub fn find_opened_handle(services: &Services, request_id: RequestId) -> Option<FileHandle> {
+    let is_match =
+        |open: &OpenFile| (open.record.lock().as_ref()).is_some_and(|(id, _)| *id == request_id);
+    let files = services.files.files.read();
+    files
+        .iter()
+        .find_map(|(handle, open)| is_match(open).then_some(FileHandle(*handle)))
+}
+
+/// Returns the state of a file of which the kernel may have any size and any page.
+pub fn create_unknown_state() -> CacheState {
+    let mut state = CacheState::new(0, 0);
+    state.record_size(MAX_FILE_SIZE_BYTES);
+    state.add_pages(MAX_FILE_SIZE_BYTES);
+    state.record_padding(0..MAX_FILE_SIZE_BYTES);
+    state
+}
+
+/// Call it before the first request is read. It waits for the shards of the open files.
+pub async fn take_over(services: &Arc<Services>, inheritance: &Inheritance) -> io::Result<()> {
+    let records = &inheritance.records;
+    (services.dispatcher.gate.has_predecessor_crashed).store(!inheritance.is_drained, SeqCst);
+    services.nodes.adopt_nodes(records)?;
+    let handles = records.list_values::<RecordedFileHandle>()?;
+    let descriptions = Vec::from_iter(handles.iter().map(|(handle, counters)| {
+        let mut description = handle.file.clone();
+        description.is_append_interrupted = counters[0] != 0;
+        description
+    }));
+    let directories = records.list_values::<RecordedDirectoryHandle>()?;
+    let directory_inodes = Vec::from_iter(directories.iter().map(|(handle, _)| handle.inode));
+    let (files, shard_handles) = (services.client)
+        .take_over(
+            &inheritance.mount_ids,
+            records,
+            &descriptions,
+            &directory_inodes,
+        )
+        .await?;
+    for (handle, _) in directories {
+        let shard_handle = shard_handles.get(&handle.inode).cloned();
+        services.directories.add_handle(handle, shard_handle);
+    }
+    for (file, (handle, _)) in files.into_iter().zip(handles) {
+        adopt_file(services, file, &handle);
+    }
+    for (identity, _) in records.list_values::<HolderIdentity>()? {
+        if let Some(open) = services.files.find_file(FileHandle(identity.handle)) {
+            services.lock_holders.adopt_holder(&open, identity);
+        }
+    }
+    Ok(())
+}
+
+fn adopt_file(services: &Services, file: shinglefs_client::File, handle: &RecordedFileHandle) {
+    let attributes = file.get_cached_attributes();
+    // The predecessor may have ended during the release of this handle.
+    let Some(cache) = services.nodes.find_cache(attributes.inode) else {
+        tokio::spawn(async move { file.close().await });
+        return;
+    };
+    let mode = HandleMode {
+        is_cached: handle.is_cached,
+        is_mappable: handle.is_mappable,
+    };
+    if !mode.is_cached {
+        file.enable_small_read_cache();
+    }
+    {
+        let mut state = cache.state.lock();
+        state.record_report(
+            attributes.size_bytes,
+            attributes.data_version,
+            std::time::Instant::now(),
+        );
+        state.may_be_mapped |= mode.is_mappable;
+        state.has_loopback_name = true;
+    }
+    let open = Arc::new(OpenFile::new(file, cache, mode, OpenFlags(handle.flags)));
+    services
+        .files
+        .files
+        .write()
+        .insert(handle.file.id, open.clone());
+    if let Some(process_id) = handle.opener_process_id {
+        open.opener_process_id.get_or_init(|| process_id);
+    }
+    let opener = RequestContext::from_process(handle.opener_uid, handle.opener_process_id);
+    services.record_opener(
+        FileHandle(handle.file.id),
+        opener,
+        RequestId(handle.request_id),
+    );
+    if open.file.has_locks() {
+        services.lock_holders.watch_locks(&open);
+    }
+}
+
+/// Drops the pages that have no base, or may have bytes of an interrupted change. That needs requests.
+pub fn drop_inherited_pages(services: &Arc<Services>) {
+    let files = services.files.files.read();
+    for open in files
+        .values()
+        .filter(|open| open.file.access() == Access::ReadWrite)
+    {
+        let open = open.clone();
+        tokio::spawn(async move {
+            let _permit = open.cache.kernel.write_back_permits.acquire().await;
+            if let Err(error) = open.cache.revalidate_pages(&open.file).await {
+                tracing::warn!(
+                    ?error,
+                    "cannot drop the inherited pages of {}",
+                    open.cache.inode
+                );
+            }
+        });
+    }
+}

@@ -1,0 +1,32 @@
+//! `upgrade mount`: asks the supervisor of a mount to replace its worker by this binary.
+
+use std::os::fd::AsFd;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow};
+use nix::sys::socket::MsgFlags;
+use shinglefs_fuse::read_control_address;
+
+use super::messages::{Channel, ControlRequest, UpgradeReply};
+use super::supervisor::open_own_executable;
+
+fn request_upgrade(mount_point: &Path) -> Result<u32> {
+    let address = read_control_address(mount_point)
+        .context("it is no running mount of a release with `upgrade mount`")?;
+    let channel = Channel::connect(&address)
+        .context("cannot reach its supervisor, which needs the same network namespace")?;
+    // A supervisor that refuses this user closes the connection after its reply.
+    let send_result =
+        channel.send_message(&ControlRequest::Upgrade, &[open_own_executable()?.as_fd()]);
+    match channel.receive_message::<UpgradeReply>(MsgFlags::empty())? {
+        Some((reply, _)) => reply.map_err(|reason| anyhow!(reason)),
+        None => Err(send_result.map_or_else(Into::into, |()| anyhow!("the mount has ended"))),
+    }
+}
+
+/// Returns the process id of the new worker.
+pub async fn upgrade_mount(mount_point: &Path) -> Result<u32> {
+    let path = mount_point.to_owned();
+    (tokio::task::spawn_blocking(move || request_upgrade(&path)).await?)
+        .with_context(|| format!("cannot upgrade {}", mount_point.display()))
+}

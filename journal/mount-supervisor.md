@@ -69,7 +69,7 @@ From reading: the kernel fails a request that it copies for a thread with a fata
 ## Measurements
 
 An unoptimized build on a host with a load of 80, and three mounts under the byte model: 25 killed workers were replaced in a median of 0.54 s and at most 1.02 s. `upgrade mount` took 0.45 to 1.5 s, which includes the new worker's
-connection to the cluster, during which the old one still serves. The pause of a call and the cost for the hot path are not measured.
+connection to the cluster, during which the old one still serves. On 3 shared cores with a load of 140 to 250, 200 kills took a median of 1.2 s and at most 2.5 s, and the model found no violation. The pause of a call and the cost for the hot path are not measured.
 
 ## What remains
 

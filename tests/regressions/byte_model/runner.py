@@ -56,6 +56,14 @@ def inject_faults(cluster, random, stop_event):
                 cluster.send_signal(name, signal.SIGCONT)
 
 
+def upgrade_mounts(cluster, random, stop_event):
+    """No call may fail."""
+    while not stop_event.wait(random.uniform(0, 0.5)):
+        start_time, index = time.monotonic(), random.randrange(len(cluster.mounts))
+        cluster.upgrade_mount(index)
+        log(f"upgraded mount-{index} in {time.monotonic() - start_time:.2f} s")
+
+
 def run_seed(cluster, workers, seed, trace):
     random = Random(seed)
     write_file(f"{random.choice(cluster.mounts)}/{seed}", b"")
@@ -76,11 +84,11 @@ def run_seed(cluster, workers, seed, trace):
     os.unlink(f"{random.choice(cluster.mounts)}/{seed}")
 
 
-def run_seeds(cluster, arguments, has_faults):
+def run_seeds(cluster, arguments, disturb_cluster):
     workers = [Worker(*mount) for mount in list(enumerate(cluster.mounts)) * WORKERS_PER_MOUNT]
     stop_event, faults = threading.Event(), None
-    if has_faults:
-        faults = start_thread(inject_faults, cluster, Random(arguments.first_seed), stop_event)
+    if disturb_cluster:
+        faults = start_thread(disturb_cluster, cluster, Random(arguments.first_seed), stop_event)
     seeds = itertools.count(arguments.first_seed)
     if arguments.workload is not None:
         seeds = (seed for seed in seeds if seed % len(WORKLOADS) == arguments.workload)
@@ -105,10 +113,11 @@ def run_seeds(cluster, arguments, has_faults):
     cluster.check_admin("fsck")
 
 
-def run_byte_model(has_faults, default_seed_count):
+def run_byte_model(has_faults, default_seed_count, has_upgrades=False):
     arguments = parse_arguments(default_seed_count)
+    disturb_cluster = inject_faults if has_faults else upgrade_mounts if has_upgrades else None
     run_scenario(
-        lambda cluster: run_seeds(cluster, arguments, has_faults),
+        lambda cluster: run_seeds(cluster, arguments, disturb_cluster),
         timeout=600 + (arguments.seconds or 0),
         has_network_faults=has_faults,
         mounts=3,

@@ -28,6 +28,10 @@ class ViolationError(Exception):
     """The filesystem has returned wrong bytes or an error, or has not answered."""
 
 
+class CallError(ViolationError):
+    """A system call has returned an error."""
+
+
 def check_result(result):
     if result == -1:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
@@ -159,7 +163,7 @@ class Worker:
             raise ViolationError(f"{description} ended with {self.process.exitcode}") from None
         if results and isinstance(results[-1], Exception):
             failed_call = format_call(calls[len(results) - 1])
-            raise ViolationError(f"{prefix}: {failed_call} failed with {results[-1]!r}")
+            raise CallError(f"{prefix}: {failed_call} failed with {results[-1]!r}")
         return results
 
     def run_call(self, *call):

@@ -1,0 +1,158 @@
+"""Runs the model's calls while the workers of the mounts are killed.
+
+A call may then fail, but only on a mount whose worker has been killed since the file was opened. No
+call may hang or return wrong bytes. A failure leaves unknown what the calls since the last `fsync`
+have changed, so each byte must then have a value that it has had since.
+"""
+
+import contextlib
+import itertools
+import os
+import threading
+import time
+from random import Random
+
+from byte_model.model import CHANGE_KINDS, FileModel
+from byte_model.runner import WORKERS_PER_MOUNT, parse_arguments
+from byte_model.worker import LOCK_KINDS, MAX_FILE_BYTES, CallError, ViolationError, Worker
+from harness.calls import start_thread
+from harness.cluster import log
+from harness.files import write_file
+from harness.scenario import run_scenario
+
+
+class WorkerKiller:
+    def __init__(self, cluster, random, kill_count):
+        # It is odd from before a kill until the successor answers.
+        self.epochs = [0] * len(cluster.mounts)
+        self.future = start_thread(self.kill_workers, cluster, random, kill_count)
+
+    def kill_workers(self, cluster, random, kill_count):
+        durations = []
+        for _ in range(kill_count):
+            time.sleep(random.uniform(0, 0.4))
+            index, start_time = random.randrange(len(cluster.mounts)), time.monotonic()
+            self.epochs[index] += 1
+            cluster.kill_worker(index)
+            os.statvfs(cluster.mounts[index])
+            self.epochs[index] += 1
+            durations.append(time.monotonic() - start_time)
+        median, maximum = sorted(durations)[kill_count // 2], max(durations)
+        log(f"{kill_count} workers were replaced: median {median:.2f} s, maximum {maximum:.2f} s")
+
+
+class LockedFile:
+    """A file whose workers compete for a lock. Each holder verifies it, changes it and syncs it."""
+
+    def __init__(self, name, random, killer):
+        self.name, self.killer, self.lock_kind = name, killer, random.choice(LOCK_KINDS)
+        self.model, self.holder_lock = FileModel(), threading.Lock()
+        # What the file has had since its last successful `fsync`, if it may differ from the model.
+        self.versions = []
+        self.turn_count = self.failure_count = 0
+
+    def verify_file(self, random, worker):
+        if self.versions:
+            content = worker.run_call("read", "direct", 0, MAX_FILE_BYTES)
+            if not min(map(len, self.versions)) <= len(content) <= max(map(len, self.versions)):
+                raise ViolationError(f"{self.name} has never had {len(content)} bytes")
+            padded = [version.ljust(len(content), b"\0") for version in self.versions]
+            for offset, values in enumerate(zip(content, *padded, strict=False)):
+                if values[0] not in values[1:]:
+                    raise ViolationError(f"{self.name} has never had {values[0]} at {offset}")
+            self.model.content, self.versions = bytearray(content), []
+        self.model.verify_file(random, worker)
+
+    def change_file(self, random, worker):
+        self.verify_file(random, worker)
+        self.versions = [bytes(self.model.content)]
+        for _ in range(random.randint(1, 4)):
+            size = len(self.model.content)
+            call = self.model.choose_change(random, random.choice(CHANGE_KINDS), size)
+            changed_range = self.model.apply_change(call)
+            self.versions.append(bytes(self.model.content))
+            if call[0] == "append":
+                # It follows the earlier changes, unless those are lost.
+                self.versions += [version + call[2] for version in self.versions[:-2]]
+            worker.run_call(*call)
+            if call[0] == "write" and random.random() < 0.3:
+                self.model.verify_range(random, worker, changed_range)
+        worker.run_call("sync")
+        self.versions = []
+
+    def take_turn(self, random, worker):
+        worker.run_call("set_lock", self.lock_kind, True)
+        if not self.holder_lock.acquire(blocking=False):
+            raise ViolationError(f"two workers hold the {self.lock_kind} lock of {self.name}")
+        try:
+            self.change_file(random, worker)
+            self.turn_count += 1
+        finally:
+            self.holder_lock.release()
+        worker.run_call("set_lock", self.lock_kind, False)
+
+    def run_worker(self, random, worker):
+        worker.run_call("select_path", f"{worker.mount_path}/{self.name}")
+        epochs, index = self.killer.epochs, worker.mount_index
+        open_epoch = epochs[index]
+        while not self.killer.future.done():
+            try:
+                self.take_turn(random, worker)
+            except CallError:
+                if epochs[index] == open_epoch and open_epoch % 2 == 0:
+                    raise
+                self.failure_count += 1
+                open_epoch = epochs[index]
+                close_all_descriptors(worker)
+        close_all_descriptors(worker)
+
+
+def close_all_descriptors(worker):
+    while True:
+        with contextlib.suppress(CallError):
+            return worker.run_call("close")
+
+
+def run_kills(cluster, arguments):
+    mounts, random = list(enumerate(cluster.mounts)), Random(arguments.first_seed)
+    groups = [[Worker(*mount) for mount in mounts] for _ in range(WORKERS_PER_MOUNT)]
+    for index in range(len(groups)):
+        write_file(f"{cluster.mounts[0]}/file-{index}", b"")
+    killer = WorkerKiller(cluster, Random(random.random()), arguments.seed_count)
+    files = [LockedFile(f"file-{index}", random, killer) for index in range(len(groups))]
+    futures = [
+        (start_thread(file.run_worker, Random(random.random()), worker), workers)
+        for file, workers in zip(files, groups, strict=True)
+        for worker in workers
+    ]
+    for workers in groups:
+        for worker in workers:
+            worker.trace = workers[0].trace
+    for future, workers in itertools.cycle(futures):
+        if all(other.done() and not other.exception() for other, _ in futures):
+            break
+        with contextlib.suppress(TimeoutError):
+            if error := future.exception(0.05):
+                print(*workers[0].trace[-arguments.trace_lines :], sep="\n")
+                if isinstance(error, ViolationError):
+                    return str(error)
+                raise error
+    killer.future.result()
+    for file, workers in zip(files, groups, strict=True):
+        log(f"{file.name}: {file.turn_count} turns succeeded, and {file.failure_count} failed")
+        for worker in workers:
+            file.verify_file(random, worker)
+    cluster.check_admin("fsck")
+
+
+def run_worker_kills(default_kill_count):
+    """`--seed-count` is the number of kills."""
+    arguments = parse_arguments(default_kill_count)
+    run_scenario(
+        lambda cluster: run_kills(cluster, arguments),
+        timeout=300 + 5 * arguments.seed_count,
+        mounts=3,
+        nodes=7,
+        shards=2,
+        drive_model="none",
+    )

@@ -1,5 +1,5 @@
 //! The load that runs beside a measurement: paced readers of the corpus, paced and skewed churn,
-//! light writers and the metadata probe.
+//! light writers, the metadata probe and a competing user.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,6 +10,7 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use crate::competitor::{add_competitor_to_report, run_competitor};
 use crate::dataset::{ChurnDistribution, Dataset, FileSet};
 use crate::harness::Harness;
 use crate::hosts::HostGroup;
@@ -226,11 +227,12 @@ fn run_with_dataset_load<T>(
 ) -> Result<(T, BackgroundSummary)> {
     let (settings, hosts, start) = (&harness.settings, &harness.hosts, background.start);
     let stop = &background.stop;
-    let (result, duration, readers, probe, churn) = std::thread::scope(|scope| {
+    let (result, duration, readers, probe, churn, competitor) = std::thread::scope(|scope| {
         let readers = (settings.has_readers)
             .then(|| scope.spawn(|| run_readers(harness, &dataset.corpus, start, stop)));
         let churn = scope.spawn(|| run_churn(harness, &dataset.tree, start, stop));
         let probe = scope.spawn(|| run_probe(harness, start, stop));
+        let competitor = scope.spawn(|| run_competitor(harness, &dataset.corpus, stop));
         let result = foreground(background);
         let duration = start.elapsed();
         stop.set();
@@ -241,19 +243,30 @@ fn run_with_dataset_load<T>(
             readers,
             probe.join().expect("a probe thread panicked"),
             churn.join().expect("a churn thread panicked"),
+            competitor.join().expect("a competitor's thread panicked"),
         )
     });
     // An error of the background load is the cause of the foreground's error.
+    let competitor = competitor?;
     let (readers, rounds, churn_bytes, result) = (readers.transpose()?, probe?, churn?, result?);
     let durations = hosts.gather_values(duration)?;
     let duration = durations.iter().sum::<Duration>() / durations.len() as u32;
     let host_count = settings.hosts.host_count as f64;
     let mut is_reader_guard_met = false;
-    if let Some(recorder) = readers {
+    if let Some((recorder, min_reader_bytes)) = readers {
+        let reader_bytes = settings.reader_bytes_per_second / settings.reader_count as f64
+            * duration.as_secs_f64();
+        let paces = hosts.gather_values(min_reader_bytes as f64 / reader_bytes)?;
+        let min_pace = paces.into_iter().fold(f64::INFINITY, f64::min);
         let summary = recorder
             .merge_hosts(hosts)?
             .build_summary(host_count * settings.reader_bytes_per_second, duration);
         summary.add_to_report(report);
+        report.add_row(
+            "slowest reader",
+            format!("{:.1}% of its pace", 100.0 * min_pace),
+        );
+        report.add_field("slowest_reader_pace", min_pace);
         is_reader_guard_met = summary.is_guard_met;
     }
     let churn_bytes: u64 = hosts.gather_values(churn_bytes)?.iter().sum();
@@ -268,6 +281,7 @@ fn run_with_dataset_load<T>(
         ),
     );
     report.add_field("churn_pace", churn_pace);
+    add_competitor_to_report(harness, competitor, duration.as_secs_f64(), report)?;
     let rounds: Vec<_> = hosts.gather_values(rounds)?.into_iter().flatten().collect();
     add_probe_to_report(&rounds, &background.events.lock(), report);
     let summary = BackgroundSummary {
@@ -277,13 +291,13 @@ fn run_with_dataset_load<T>(
     Ok((result, summary))
 }
 
-/// Each reader has its own pace, so a fast reader cannot compensate for a stalled one.
+/// Each reader has its own pace, so a fast reader cannot compensate for a stalled one. Also returns the bytes of the slowest.
 fn run_readers(
     harness: &Harness,
     corpus: &FileSet,
     start: Instant,
     stop: &StopFlag,
-) -> Result<ReadRecorder> {
+) -> Result<(ReadRecorder, u64)> {
     let settings = &harness.settings;
     // The least recently read file is next, which is the worst case for every cache.
     let idle_files = Mutex::new(VecDeque::from_iter(0..corpus.count_files()));
@@ -291,7 +305,8 @@ fn run_readers(
     let read_size_bytes = settings
         .read_size_bytes
         .min(corpus.size_bytes(0).next_multiple_of(8) as usize);
-    run_threads(settings.reader_count, stop, |reader| {
+    let reader_bytes = run_threads(settings.reader_count, stop, |reader| {
+        let mut total_bytes = 0;
         let root = &harness.mounts.readers[reader % harness.mounts.readers.len()];
         let phase_seconds = (reader * read_size_bytes) as f64 / settings.reader_bytes_per_second;
         let pacer = Pacer::new(
@@ -316,7 +331,7 @@ fn run_readers(
                 if !stop
                     .sleep_until(pacer.reserve_bytes(remaining_bytes.min(read_size_bytes as u64)))
                 {
-                    return Ok(());
+                    return Ok(total_bytes);
                 }
                 let read_start = Instant::now();
                 let file = match &mut open_file {
@@ -330,12 +345,16 @@ fn run_readers(
                 recorder
                     .lock()
                     .record_read(read_start, read_end, counted_bytes);
+                total_bytes += counted_bytes;
                 remaining_bytes -= length_bytes;
             }
             idle_files.lock().push_back(index);
         }
     })?;
-    Ok(recorder.into_inner())
+    Ok((
+        recorder.into_inner(),
+        reader_bytes.into_iter().min().unwrap_or(0),
+    ))
 }
 
 /// Returns the number of bytes written.

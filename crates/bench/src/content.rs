@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -177,6 +178,21 @@ impl VerifyingReader {
             self.spec.verify_size(self.file.metadata()?.len())?;
         }
         Ok(read_bytes as u64)
+    }
+
+    pub fn disable_readahead(&self) -> Result<()> {
+        Ok(fadvise(&self.file, 0, None, Advice::Random)?)
+    }
+
+    /// Reads and verifies bytes anywhere. The first word must have been read.
+    pub fn read_at(&self, offset_bytes: u64, buffer: &mut [u8]) -> Result<()> {
+        (self.file.read_exact_at(buffer, offset_bytes)).with_context(|| {
+            format!(
+                "cannot read {} at offset {offset_bytes}",
+                self.spec.path.display()
+            )
+        })?;
+        self.spec.verify_bytes(offset_bytes, buffer)
     }
 
     pub fn verify_to_end(mut self) -> Result<()> {

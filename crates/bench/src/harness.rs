@@ -40,6 +40,8 @@ pub struct Mounts {
     pub savers: Vec<PathBuf>,
     pub readers: Vec<PathBuf>,
     pub churn: Vec<PathBuf>,
+    /// The last of `savers`.
+    pub competitors: Vec<PathBuf>,
 }
 
 impl Mounts {
@@ -61,8 +63,10 @@ impl Mounts {
             true => ranks.clone(),
             false => take_roots(settings.reader_mount_count),
         };
+        let savers = [ranks.clone(), further_savers].concat();
         Self {
-            savers: [ranks.clone(), further_savers].concat(),
+            competitors: savers[savers.len() - ranks.len()..].to_vec(),
+            savers,
             all,
             ranks,
             readers,

@@ -14,6 +14,7 @@ mod checkpoint;
 mod checkpoint_files;
 mod checkpoint_store;
 mod churn;
+mod competitor;
 mod content;
 pub mod control_plane;
 mod corpus;
@@ -22,6 +23,7 @@ mod demo;
 mod fault;
 mod harness;
 mod hosts;
+mod job_start;
 mod light_writers;
 pub mod load;
 mod local_cluster;
@@ -53,6 +55,8 @@ pub enum BenchCommand {
     Restore(restore::RestoreArguments),
     /// Read large, mixed, small and Zipf-distributed files at full speed
     Corpus(corpus::CorpusArguments),
+    /// Start Python from a mount, read one file on all mounts, and read parts of large files
+    JobStart(job_start::JobStartArguments),
     /// Measure the cleaner's write amplification in steady state
     Churn(churn::ChurnArguments),
     /// Fail drives and measure the rebuild, beside paced readers and churn
@@ -66,6 +70,7 @@ impl BenchCommand {
             Self::Checkpoint(arguments) => checkpoint::run_checkpoint(arguments),
             Self::Restore(arguments) => restore::run_restore(arguments),
             Self::Corpus(arguments) => corpus::run_corpus(arguments),
+            Self::JobStart(arguments) => job_start::run_job_start(arguments),
             Self::Churn(arguments) => churn::run_churn(arguments),
             Self::Rebuild(arguments) => rebuild::run_rebuild(arguments),
         }

@@ -12,6 +12,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES};
 
+use crate::competitor::CompetingLoad;
 use crate::hosts::HostArguments;
 use crate::local_cluster::{ClusterOptions, DriveModel, LocalCluster};
 use crate::shape::MAX_MOUNT_FACTOR;
@@ -125,6 +126,9 @@ pub struct SetupArguments {
     /// share of 1500]
     #[arg(long = "light-writers", value_name = "COUNT")]
     pub light_writer_count: Option<Option<u16>>,
+    /// Add an unpaced job of another user with these loads, on as many further mounts as the ranks have. Needs root
+    #[arg(long = "competitor", value_name = "LOADS", value_delimiter = ',')]
+    pub competing_loads: Vec<CompetingLoad>,
     /// Make this many data drives ten times slower once the data is prepared, starting on node 0
     #[arg(
         long = "slow-drives",
@@ -165,6 +169,7 @@ pub struct Settings {
     pub has_readers: bool,
     pub has_readers_on_rank_mounts: bool,
     pub light_writer_count: usize,
+    pub competing_loads: Vec<CompetingLoad>,
     pub read_size_bytes: usize,
     pub reader_bytes_per_second: f64,
     pub churn_bytes_per_second: f64,
@@ -299,6 +304,7 @@ impl Settings {
             has_readers: !arguments.no_readers,
             has_readers_on_rank_mounts: arguments.readers_on_rank_mounts,
             light_writer_count,
+            competing_loads: arguments.competing_loads.clone(),
             read_size_bytes: (8 << 20) / scale as usize,
             reader_bytes_per_second: READER_BYTES_PER_SECOND * load_share / scale as f64,
             churn_bytes_per_second: f64::from(churn_factor) * CHURN_BYTES_PER_SECOND * load_share
@@ -309,6 +315,10 @@ impl Settings {
                 .fill_thread_count
                 .map_or(default_thread_count, NonZeroUsize::get),
         };
+        if !settings.competing_loads.is_empty() {
+            settings.require_fill()?;
+            settings.reserve_saver_mounts(2);
+        }
         // The number of a local cluster's mounts is fixed, and a later run may have any shape.
         let is_reused = (arguments.directory.as_deref()).is_some_and(LocalCluster::exists);
         if arguments.existing_mounts.is_empty() && (arguments.keep || is_reused) {
@@ -336,6 +346,7 @@ impl Settings {
         self.reader_mount_count = self.reader_mount_count.div_ceil(count);
         if count > 1 {
             self.cluster.mount_count = self.count_standard_mounts();
+            self.reserve_saver_mounts(1 + usize::from(!self.competing_loads.is_empty()));
         }
         self.reader_count = self.reader_count.div_ceil(count);
         self.reader_bytes_per_second /= count as f64;

@@ -246,3 +246,22 @@ fn failed_start_deletes_new_directory_and_preserves_foreign_directory() {
     }
     assert_eq!(list_names(directory.path()), ["unrelated"]);
 }
+
+#[test]
+fn job_start_reads_every_pattern_and_reports_a_failing_program() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_program = |program: &str| {
+        let arguments = format!(
+            "job-start --stagger 0 --rank-size 1MiB --install pwd>file --program {program}"
+        );
+        run_benchmark(&arguments, "--mount", &[directory.path(); 3])
+    };
+    let report = run_program("cat<file").unwrap();
+    let steps = report["steps"].as_array().unwrap();
+    let get_bytes =
+        |name: &str| &steps.iter().find(|step| step["name"] == name).unwrap()["requested_bytes"];
+    assert_eq!(get_bytes("hot file"), 3 << 20);
+    assert_eq!(get_bytes("random 16th"), 1 << 16);
+    assert!(list_names(directory.path()).is_empty());
+    assert!(run_program("cat<missing").is_err());
+}

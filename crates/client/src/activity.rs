@@ -13,6 +13,8 @@ use shinglefs_protocol::{InodeId, Result};
 use shinglefs_segment::WaitLog;
 use tokio::time::{Instant, sleep};
 
+use crate::rate_limiter::RateLimiter;
+
 /// Above the time of a whole checkpoint beside two failed nodes.
 const SLOW_FLUSH_DURATION: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -31,6 +33,7 @@ pub struct CompletedFlush {
 pub struct ActivityRecorder {
     cluster: ClusterClient,
     waits: WaitLog,
+    pub(crate) rate_limiter: RateLimiter,
     interval: Mutex<Interval>,
 }
 
@@ -57,6 +60,7 @@ impl ActivityRecorder {
         Self {
             cluster,
             waits,
+            rate_limiter: RateLimiter::default(),
             interval,
         }
     }
@@ -135,6 +139,8 @@ impl ActivityRecorder {
                 .list_bursts(Instant::now(), |burst| burst.size_bytes),
             is_final,
         };
-        self.cluster.call_map_leader(&report).await
+        let reply = self.cluster.call_map_leader(&report).await?;
+        self.rate_limiter.set_limits(reply.limits);
+        Ok(reply.interval)
     }
 }

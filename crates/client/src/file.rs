@@ -233,6 +233,12 @@ impl File {
         }
         let _lease = self.try_lease_write(position, data.len() as u64, None)?;
         let _charge = self.inode.try_take_credit(data.len() as u64)?;
+        (self
+            .inode
+            .client
+            .rate_limiter()
+            .try_admit_call(data.len() as u64))
+        .ok()?;
         self.buffer.try_write(position, data)
     }
 
@@ -410,6 +416,11 @@ impl File {
     ) -> Result<WriteCharge<'_>> {
         self.inode.client.balance_buffers();
         self.check_write(position, length_bytes)?;
+        self.inode
+            .client
+            .rate_limiter()
+            .admit_call(length_bytes)
+            .await;
         self.inode.admit_write(position, length_bytes).await
     }
 

@@ -9,6 +9,7 @@ mod locks;
 mod mmap;
 mod namespace;
 mod open_inodes;
+mod rate_limiter;
 mod read;
 mod space;
 mod takeover;
@@ -21,6 +22,7 @@ use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::Result;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::StripeAddress;
+use shinglefs_protocol::share::Requester;
 use shinglefs_segment::{SegmentReader, SegmentWriter};
 use shinglefs_session::{Leases, Sessions};
 
@@ -146,6 +148,16 @@ impl Client {
 
     pub fn activity(&self) -> &ActivityRecorder {
         &self.state.activity
+    }
+
+    fn rate_limiter(&self) -> &rate_limiter::RateLimiter {
+        &self.state.activity.rate_limiter
+    }
+
+    /// Returns what [`shinglefs_rpc::run_for_requester`] needs to charge work to user `uid`.
+    pub fn create_requester(&self, uid: u32) -> Requester {
+        let weight = self.cluster().get_map().get_user_share(uid).weight;
+        Requester { uid, weight }
     }
 
     pub fn mount_id(&self) -> u64 {

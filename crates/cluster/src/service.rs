@@ -278,7 +278,9 @@ impl ClusterService {
             context.with_monitor(|monitor, now| monitor.get_usage_update(request.known_tables, now))
         });
         self.add_route(router, |context, report: ReportActivity| {
-            context.with_monitor(|monitor, now| Ok(monitor.mounts.record_report(report, now)))
+            let shares = &context.client.get_map().user_shares;
+            context
+                .with_monitor(|monitor, now| Ok(monitor.mounts.record_report(report, shares, now)))
         });
         self.add_route(router, |context, ListMounts { after_mount_id }| {
             context.with_monitor(|monitor, now| Ok(monitor.mounts.list_mounts(after_mount_id, now)))

@@ -13,6 +13,7 @@ use shinglefs_protocol::cluster::{
     AdminAction, ClusterMap, DriveInfo, NodeInfo, NodeLiveness, NodeMode, ShardInfo,
 };
 use shinglefs_protocol::file::Timestamp;
+use shinglefs_protocol::share::UserShare;
 use shinglefs_protocol::{Address, DriveId, GroupId, NodeId, Result, ShardId, codec};
 use shinglefs_replication::{Member, StateMachine};
 
@@ -140,6 +141,12 @@ impl MapState {
                 map.evicted_mounts.retain(|other_id| *other_id != mount_id);
                 map.evicted_mounts.insert(0, mount_id);
                 map.evicted_mounts.truncate(MAX_EVICTED_MOUNT_COUNT);
+            }
+            MapChange::Administer(AdminAction::SetUserShare(uid, share)) => {
+                match share == UserShare::default() {
+                    true => map.user_shares.remove(&uid),
+                    false => map.user_shares.insert(uid, share),
+                };
             }
         }
     }

@@ -115,7 +115,7 @@ impl MetadataService {
         self.add_route(
             router,
             move |leader, request: SessionRequest<M>| async move {
-                leader.check_deadline(request.deadline).await?;
+                let _slot = leader.admit_mutation(request.deadline).await?;
                 let execution = handle(leader.clone(), request.id, request.mutation);
                 leader.execute_mutation(request.id, execution).await
             },
@@ -134,7 +134,7 @@ impl MetadataService {
         self.add_route(
             router,
             move |leader, request: SessionRequest<WithLookups<M>>| async move {
-                leader.check_deadline(request.deadline).await?;
+                let _slot = leader.admit_mutation(request.deadline).await?;
                 let WithLookups {
                     mutation,
                     holder,

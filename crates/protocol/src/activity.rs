@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::ClusterMap;
 use crate::file::{Attributes, FileLock};
+use crate::share::RateLimit;
 use crate::version::BinaryVersion;
 use crate::{DriveId, InodeId, SegmentId, ShardId, define_queries, define_requests};
 use wait_history::{WaitKind, WaitTimes};
@@ -188,13 +189,20 @@ pub struct MountActivity {
     pub pending_wait: Option<Wait>,
 }
 
-/// The response is the time until the next report.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReportActivity {
     pub activity: MountActivity,
     pub bursts: Vec<WriteBurst>,
     /// Whether the mount has ended.
     pub is_final: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ActivityReply {
+    /// The time until the next report.
+    pub interval: Duration,
+    /// By user id: the part of each user's limit that this mount may use.
+    pub limits: BTreeMap<u32, RateLimit>,
 }
 
 /// Returns each mount's last report and its age, for one page of mount ids.
@@ -234,7 +242,7 @@ pub struct Holder {
 }
 
 define_requests! {
-    330: ReportActivity => Duration, Client, Control;
+    330: ReportActivity => ActivityReply, Client, Control;
     331: ListMounts => Vec<(MountActivity, Duration)>, Admin, Bulk;
     332: GetActivitySummary => ActivitySummary, Admin, Bulk;
 }

@@ -135,6 +135,9 @@ pub struct ClusterMap {
     /// The protocol version that all processes follow. Zero in a map of a4452cf6 or an earlier release.
     #[serde(default)]
     pub active_protocol_version: u16,
+    /// By user id, of the users whose share is not the default.
+    #[serde(default)]
+    pub user_shares: BTreeMap<u32, crate::share::UserShare>,
 }
 
 /// A decode costs k reads, so at most one in this many parts of a large cluster is avoided.
@@ -615,6 +618,8 @@ pub enum AdminAction {
     RevokeCertificate(u64),
     /// Ends the mount with this id, and its sessions.
     EvictMount(u64),
+    /// Replaces the share of the user with this id.
+    SetUserShare(u32, crate::share::UserShare),
 }
 
 /// Fails with `Error::InvalidRequest` and the reason if `action` is unsafe, in a dry run too.

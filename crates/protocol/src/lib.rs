@@ -23,6 +23,7 @@ pub mod range_lease;
 mod request;
 pub mod segment;
 pub mod session;
+pub mod share;
 pub mod trash;
 pub mod version;
 pub mod worker;

@@ -2,21 +2,24 @@
 //!
 //! Each end first sends its [versions](crate::versions). Frames follow, little-endian:
 //!
-//! `call_id u64 | method u16 | kind u16 | max_version u16 | body_bytes u32 | payload_bytes u32 | body | payload`
+//! `call_id u64 | method u16 | kind u16 | max_version u16 | uid u32 | weight u16 | body_bytes u32 | payload_bytes u32 | body | payload`
 //!
 //! The body is MessagePack and the payload is opaque. Both lengths are checked before any
 //! allocation. This module neither copies nor zero-fills a payload.
 
 use std::io::{self, IoSlice};
+use std::num::NonZeroU16;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use shinglefs_buffer::allocate_aligned;
+use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::{Error, Result, codec};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::link::RateLimit;
 use crate::read_buffer::BufferedStream;
+use crate::requester::get_requester;
 use crate::saturation::TransferMeter;
 
 /// Limit of the encoded size of a request or response.
@@ -24,7 +27,7 @@ pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// Limit of the payload of a request or response.
 pub const MAX_PAYLOAD_BYTES: usize = 32 << 20;
 
-const HEADER_BYTES: usize = 22;
+const HEADER_BYTES: usize = 28;
 /// Reads of at least this size bypass the buffer. It is the plaintext size of a TLS record.
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// A batch takes no further frame once it has this size.
@@ -51,6 +54,8 @@ pub(crate) struct Header {
     pub kind: FrameKind,
     /// Of a request: the highest protocol version that its caller and any relay support.
     pub max_version: u16,
+    /// Of a request. `None` is encoded as a weight of 0.
+    pub requester: Option<Requester>,
     pub body_bytes: usize,
     pub payload_bytes: usize,
 }
@@ -61,6 +66,8 @@ impl Header {
         output.put_u16_le(self.method);
         output.put_u16_le(self.kind as u16);
         output.put_u16_le(self.max_version);
+        output.put_u32_le(self.requester.map_or(0, |requester| requester.uid));
+        output.put_u16_le(self.requester.map_or(0, |requester| requester.weight.get()));
         output.put_u32_le(self.body_bytes as u32);
         output.put_u32_le(self.payload_bytes as u32);
     }
@@ -80,6 +87,10 @@ impl Header {
                 kind => return Err(create_protocol_error(format!("unknown frame kind {kind}"))),
             },
             max_version: input.get_u16_le(),
+            requester: {
+                let uid = input.get_u32_le();
+                NonZeroU16::new(input.get_u16_le()).map(|weight| Requester { uid, weight })
+            },
             body_bytes: input.get_u32_le() as usize,
             payload_bytes: input.get_u32_le() as usize,
         };
@@ -145,6 +156,7 @@ impl Frame {
             method,
             kind,
             max_version: u16::MAX,
+            requester: get_requester().filter(|_| kind == FrameKind::Request),
             body_bytes: prefix.len() - HEADER_BYTES,
             payload_bytes: payload.iter().map(Bytes::len).sum(),
         };

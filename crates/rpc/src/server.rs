@@ -24,7 +24,7 @@ use crate::admission::{ConnectionBudgets, Reservation, ServerBudgets};
 use crate::frame::{Batch, Frame, FrameKind, FrameReader, Header, create_protocol_error};
 use crate::link::RateLimit;
 use crate::versions::VersionOffer;
-use crate::{Handshake, Listener, NoticeSender, Router};
+use crate::{Handshake, Listener, NoticeSender, Router, run_for_requester};
 
 /// Two for each of as many mounts as a shard has sessions.
 const MAX_CONNECTION_COUNT: usize = 131_072;
@@ -195,7 +195,7 @@ impl Dispatcher<'_> {
             let responses = self.responses.clone();
             let budget = self.budgets.responses.clone();
             let respond = async move {
-                let result = handler.await;
+                let result = run_for_requester(header.requester, handler).await;
                 let frame =
                     result.unwrap_or_else(|error| Frame::encode_error(header.method, &error));
                 let admitted = budget.admit_response(&frame.header, reservation);

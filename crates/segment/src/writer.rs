@@ -316,7 +316,7 @@ impl<'a> Write<'a> {
             _ => BACKGROUND_MAX_LAG,
         };
         let max_lag = min_lag.max(2 * *self.writer.append_duration.lock());
-        let task = tokio::spawn(async move {
+        let task = tokio::spawn(shinglefs_rpc::inherit_requester(async move {
             let is_abandoned = || capacity_sender.is_closed();
             let grant = grants
                 .request_stripe(
@@ -343,7 +343,7 @@ impl<'a> Write<'a> {
             )
             .await?;
             Some(WrittenPiece::from_stripe(guard, length_bytes))
-        });
+        }));
         self.writer.hedge_budget.record_request();
         // The task ends without an answer only when the runtime shuts down.
         let Ok(capacity_bytes) = capacity.await else {

@@ -95,6 +95,9 @@ enum Command {
     /// Limit and show the bytes and inodes of directory trees and users
     #[command(subcommand)]
     Quota(quota::QuotaCommand),
+    /// Set and show the users' weights and rate limits
+    #[command(subcommand)]
+    Share(operations::share::ShareCommand),
     /// List, restore and purge deleted files
     #[command(subcommand)]
     Trash(trash::TrashCommand),
@@ -163,6 +166,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Evict(arguments) => run_async(mounts::run_evict(arguments)),
         Command::FileInfo(arguments) => run_async(file_info::run_file_info(arguments)),
         Command::Quota(command) => run_async(quota::run_quota(command)),
+        Command::Share(command) => run_async(operations::share::run_share(command)),
         Command::Trash(command) => run_async(trash::run_trash(command)),
         Command::Maintenance(arguments) => run_async(maintenance::run_maintenance(arguments)),
         Command::Upgrade(command) => run_async(upgrade::run_upgrade(command)),

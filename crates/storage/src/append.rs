@@ -9,6 +9,9 @@ use bytes::Bytes;
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, LeaseEpoch, Result};
 use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::demand::{Owner, get_uid};
 
 /// What appends wait for. It is also signalled when the epoch or the accepted count changes.
 #[derive(Default)]
@@ -25,13 +28,19 @@ pub(crate) enum Position {
     Early,
 }
 
+struct Piece {
+    data: Bytes,
+    owner: Owner,
+    queue_time: Instant,
+}
+
 pub(crate) struct OpenZone {
     pub location: ColumnLocation,
     pub epoch: LeaseEpoch,
     pub accepted_block_count: u32,
     pub dispatched_block_count: u32,
     pub progress: watch::Sender<Progress>,
-    pieces: VecDeque<Bytes>,
+    pieces: VecDeque<Piece>,
 }
 
 impl OpenZone {
@@ -48,6 +57,16 @@ impl OpenZone {
 
     pub fn count_queued_pieces(&self) -> usize {
         self.pieces.len()
+    }
+
+    /// Returns since when the oldest piece of `owner` is queued.
+    pub fn find_queue_time(&self, owner: Owner) -> Option<Instant> {
+        let mut pieces = self.pieces.iter();
+        Some(
+            pieces
+                .find(|piece| get_uid(piece.owner) == get_uid(owner))?
+                .queue_time,
+        )
     }
 
     pub fn locate_append(
@@ -72,24 +91,32 @@ impl OpenZone {
     }
 
     /// Queues `payload` in pieces of at most `max_piece_bytes`.
-    pub fn accept_payload(&mut self, mut payload: Bytes, max_piece_bytes: usize) {
+    pub fn accept_payload(&mut self, mut payload: Bytes, owner: Owner, max_piece_bytes: usize) {
         self.accepted_block_count += (payload.len() / BLOCK_SIZE_BYTES) as u32;
         while !payload.is_empty() {
-            let piece = payload.split_to(payload.len().min(max_piece_bytes));
-            self.pieces.push_back(piece);
+            self.pieces.push_back(Piece {
+                data: payload.split_to(payload.len().min(max_piece_bytes)),
+                owner,
+                queue_time: Instant::now(),
+            });
         }
         self.progress.send_modify(|_| {});
     }
 
-    /// Takes the next pieces, at most `max_bytes` in total, for one device write.
-    pub fn dispatch_pieces(&mut self, mut max_bytes: usize) -> Vec<Bytes> {
-        let mut pieces = Vec::new();
-        while let Some(piece) = self.pieces.pop_front_if(|piece| piece.len() <= max_bytes) {
-            max_bytes -= piece.len();
-            self.dispatched_block_count += (piece.len() / BLOCK_SIZE_BYTES) as u32;
-            pieces.push(piece);
+    /// Takes the next pieces, at most `max_bytes` in total, for one device write. Also returns whether
+    /// one of them has another owner than `owner`.
+    pub fn dispatch_pieces(&mut self, owner: Owner, mut max_bytes: usize) -> (Vec<Bytes>, bool) {
+        let (mut pieces, mut has_other_owner) = (Vec::new(), false);
+        while let Some(piece) = self
+            .pieces
+            .pop_front_if(|piece| piece.data.len() <= max_bytes)
+        {
+            max_bytes -= piece.data.len();
+            self.dispatched_block_count += (piece.data.len() / BLOCK_SIZE_BYTES) as u32;
+            has_other_owner |= get_uid(piece.owner) != get_uid(owner);
+            pieces.push(piece.data);
         }
-        pieces
+        (pieces, has_other_owner)
     }
 
     /// Returns the number of accepted blocks.

@@ -1,5 +1,6 @@
 //! A node's read cache. An entry exists from the moment its read is queued, so concurrent reads
-//! of the same blocks cost the drive one read.
+//! of the same blocks cost the drive one read. Only its own user waits for a queued read, because
+//! that user's turn may be far off. The drive merges the reads of the others with it.
 //!
 //! An entry starts in a short probation queue, and enters the main queue only if it is read again:
 //! there, or soon after its eviction (S3-FIFO). So a scan neither displaces hot data nor cycles
@@ -26,6 +27,10 @@ const MAX_GHOST_COUNT: usize = 1 << 16;
 
 pub(crate) type PendingRead = BoxFuture<'static, Result<Bytes>>;
 
+fn get_current_uid() -> Option<u32> {
+    Some(shinglefs_rpc::get_requester()?.uid)
+}
+
 /// Identifies one generation of one zone.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ContentId {
@@ -38,6 +43,8 @@ pub(crate) struct ContentId {
 type Key = (ContentId, u64);
 
 struct Entry {
+    /// Of the user who queued the read.
+    uid: Option<u32>,
     end_bytes: u64,
     sequence: u64,
     data: Shared<PendingRead>,
@@ -96,7 +103,8 @@ impl Entries {
             .entries
             .range_mut((content, 0)..=(content, offset_bytes))
             .next_back()?;
-        if entry.end_bytes < range.end || matches!(entry.data.peek(), Some(Err(_))) {
+        let is_usable = (entry.data.peek()).map_or(entry.uid == get_current_uid(), Result::is_ok);
+        if entry.end_bytes < range.end || !is_usable {
             return None;
         }
         let part = (range.start - start_bytes) as usize..(range.end - start_bytes) as usize;
@@ -204,6 +212,7 @@ impl ReadCache {
         let data = start_read().shared();
         let (sequence, length_bytes) = (state.next_sequence, range.end - range.start);
         let entry = Entry {
+            uid: get_current_uid(),
             end_bytes: range.end,
             sequence,
             data: data.clone(),

@@ -13,6 +13,7 @@ use shinglefs_protocol::drive::{
     AllocationClass, AppendBlocks, BindZone, ColumnLocation, DriveReport, FenceZone, FinishZone,
     IoClass, MAX_READ_SLACK, ReadBlocks, ResetZone,
 };
+use shinglefs_protocol::share::DriveShares;
 use shinglefs_protocol::{DriveId, Error, Result, ZoneId};
 use shinglefs_zone::{DeviceGeometry, DriveLabel, ZonedDevice};
 use tokio::sync::{oneshot, watch};
@@ -21,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::append::{OpenZone, Position, create_refusal, wait_until_durable};
 use crate::cache::{ContentId, PendingRead};
+use crate::demand::get_current_owner;
 use crate::neighbors::split_range;
 use crate::state::{
     BLOCK_BYTES, DriveState, Mutation, ReadJob, Reply, SharedDrive, get_block_offset,
@@ -142,6 +144,13 @@ impl DriveService {
             .lock()
             .load
             .estimate_seconds_per_byte(Instant::now())
+    }
+
+    pub fn get_shares(&self) -> DriveShares {
+        DriveShares {
+            drive_count: 1,
+            busy_drive_counts: (self.shared.state.lock().load).list_user_loads(Instant::now()),
+        }
     }
 
     pub fn get_failure_reason(&self) -> Option<String> {
@@ -312,12 +321,18 @@ impl DriveService {
                     Position::Early => progress,
                     Position::Duplicate => break (progress, Some(payload)),
                     Position::Next => {
-                        open_zone.accept_payload(payload, self.shared.max_transfer_bytes as usize);
-                        if piece_count == 0 {
-                            state.queue_mutation(class, location.zone, Mutation::Append);
+                        let owner = get_current_owner(class);
+                        let has_job = open_zone.find_queue_time(owner).is_some();
+                        open_zone.accept_payload(
+                            payload,
+                            owner,
+                            self.shared.max_transfer_bytes as usize,
+                        );
+                        if !has_job {
+                            state.queue_append(class, location.zone, owner);
                             self.shared.job_queued.notify_one();
                         } else if class == IoClass::SmallWrite {
-                            state.promote_append(location.zone);
+                            state.promote_append(location.zone, owner);
                         }
                         break (progress, None);
                     }
@@ -403,7 +418,7 @@ impl DriveService {
         let (generation, reads) = {
             let mut state = self.lock_state(location.drive)?;
             let generation = state.zones.check_binding(location)?.generation;
-            state.check_queue_length(class, state.queues[class as usize].len())?;
+            state.admit_job(class, get_current_owner(class))?;
             let content = ContentId {
                 owner: self.cache_owner,
                 zone,
@@ -500,6 +515,7 @@ impl DriveService {
         state.queue_read(
             class,
             ReadJob {
+                owner: get_current_owner(class),
                 zone,
                 range,
                 prefix: Vec::new(),
@@ -545,7 +561,7 @@ impl DriveService {
         let read = {
             let mut state = self.lock_state(self.id())?;
             state.zones.find_entry(zone)?;
-            state.check_queue_length(class, state.queues[class as usize].len())?;
+            state.admit_job(class, get_current_owner(class))?;
             self.queue_read(&mut state, zone, 0..BLOCK_BYTES, class, Instant::now())
         };
         match read.await {
@@ -605,7 +621,7 @@ impl DriveService {
         create_mutation: fn(Reply<()>) -> Mutation,
     ) -> Result<impl Future<Output = Result<()>> + use<>> {
         let class = IoClass::Write;
-        state.check_queue_length(class, state.queues[class as usize].len())?;
+        state.admit_job(class, None)?;
         state.close_zone(zone, None);
         let (reply, result) = self.create_reply();
         state.queue_mutation(class, zone, create_mutation(reply));

@@ -10,6 +10,7 @@
 
 mod append;
 mod cache;
+mod demand;
 mod drive;
 mod drive_choice;
 mod header;
@@ -20,6 +21,8 @@ mod neighbors;
 mod scheduler;
 mod service;
 mod state;
+mod time_budget;
+mod user_shares;
 mod worker;
 mod zones;
 

@@ -1,5 +1,6 @@
 //! Measures the load and the speed of a drive, for placement and for status.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shinglefs_protocol::drive::{DriveReport, IoClass, MAX_HEALTHY_CELL_SECONDS};
@@ -7,6 +8,8 @@ use tokio::time::Instant;
 
 /// Time constant of the load averages.
 const LOAD_WINDOW_SECONDS: f64 = 2.0;
+/// A user with less recent drive time is forgotten.
+const MIN_USER_SECONDS: f64 = 1e-6;
 /// Weight of the newest sample in the average of the time per byte.
 const SPEED_SAMPLE_WEIGHT: f64 = 0.125;
 /// The cost of a cell is averaged over about this many cells.
@@ -54,6 +57,7 @@ pub(crate) enum Direction {
 pub(crate) struct LoadMeter {
     /// Indexed by [`Direction`].
     recent_times: [DecayingTime; 2],
+    user_times: BTreeMap<u32, DecayingTime>,
     /// Of large transfers only, and without their flush.
     seconds_per_byte: f64,
     /// The average time per cell of whole batches, which shows slow flushes and slow small
@@ -73,6 +77,7 @@ impl LoadMeter {
     pub fn new(cell_bytes: usize, now: Instant) -> Self {
         Self {
             recent_times: [DecayingTime::new(now); 2],
+            user_times: BTreeMap::new(),
             seconds_per_byte: 0.0,
             cell_seconds: [INITIAL_CELL_SECONDS; 2],
             last_read_time: now,
@@ -181,6 +186,23 @@ impl LoadMeter {
         if is_repair(class) {
             self.repair_time += drive_time;
         }
+    }
+
+    pub fn record_user_time(&mut self, uid: u32, drive_time: Duration, now: Instant) {
+        if !self.user_times.contains_key(&uid) {
+            (self.user_times).retain(|_, time| time.get_seconds(now) >= MIN_USER_SECONDS);
+        }
+        let time = self.user_times.entry(uid).or_insert(DecayingTime::new(now));
+        time.add_seconds(drive_time.as_secs_f64(), now);
+    }
+
+    /// Returns the recent fraction of the time that each user has had.
+    pub fn list_user_loads(&self, now: Instant) -> BTreeMap<u32, f64> {
+        (self.user_times.iter())
+            .map(|(&uid, time)| (uid, time.get_seconds(now)))
+            .filter(|&(_, seconds)| seconds >= MIN_USER_SECONDS)
+            .map(|(uid, seconds)| (uid, seconds / LOAD_WINDOW_SECONDS))
+            .collect()
     }
 
     /// `queued_bytes` is indexed by [`Direction`].

@@ -1,13 +1,18 @@
-//! Chooses the I/O class that the drive serves next, by measured drive time.
+//! Chooses the user and the I/O class that the drive serves next, by measured drive time.
 //!
-//! Two levels of start-time fair queuing: each write class against all other classes together, then
-//! those classes against each other. A short burst of bulk writes or of urgent reads goes before both levels. The
+//! Three levels of start-time fair queuing. The first chooses a user. The others see only that user's
+//! jobs and the system's: each write class against all other classes together, then those classes
+//! against each other. A short burst of bulk writes or of urgent reads goes before all levels. The
 //! drive idles only if nothing but repair is queued and repair is at its cap.
 
 use std::time::Duration;
 
 use shinglefs_protocol::drive::IoClass;
 use tokio::time::Instant;
+
+use crate::demand::{Demand, Owner};
+use crate::time_budget::TimeBudget;
+use crate::user_shares::{BurstKind, UserShares};
 
 pub(crate) const CLASS_COUNT: usize = 8;
 /// The leading classes, each of which is a group of its own.
@@ -36,40 +41,8 @@ const MAX_CHARGE: Duration = Duration::from_secs(1);
 const REPAIR_PACING_FACTOR: f64 = 0.9;
 /// How far repair may fall behind its pace and still catch up.
 const MAX_REPAIR_CREDIT: Duration = Duration::from_millis(200);
-/// After a quiet period, bulk writes take this much drive time before any other class is served. It
-/// covers a checkpoint, which then needs no seek, and keeps a read's wait under one second.
-const MAX_WRITE_BURST_TIME: Duration = Duration::from_millis(800);
-/// The burst's allowance returns while bulk writes take less than this share of the drive.
-const WRITE_BURST_RATE: f64 = 0.15;
-
 /// A burst yields to other writes once in this time. Their two seeks and flush cost it a sixth of the drive.
 const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(130);
-
-/// A token bucket of drive time.
-struct TimeBudget {
-    /// Drive time earned per unit of wall time.
-    rate: f64,
-    /// The wall time in which an empty bucket fills.
-    fill_time: Duration,
-    /// When the drive time that was used is paid off.
-    full_time: Instant,
-}
-
-impl TimeBudget {
-    fn get_ready_time(&self) -> Instant {
-        self.full_time - self.fill_time
-    }
-
-    fn is_available(&self, now: Instant) -> bool {
-        self.full_time <= now + self.fill_time
-    }
-
-    fn charge_time(&mut self, start: Instant, drive_time: Duration) {
-        // Time that is used while the bucket is empty leaves no more debt than one batch.
-        self.full_time =
-            self.full_time.clamp(start, start + self.fill_time) + drive_time.div_f64(self.rate);
-    }
-}
 
 /// Divides time among `N` queues by weight. An idle queue saves no credit.
 struct FairShare<const N: usize> {
@@ -104,134 +77,228 @@ impl<const N: usize> FairShare<N> {
     }
 }
 
-#[derive(Debug, PartialEq)]
+/// One batch: of the jobs of `class` that belong to the owner of `demand` or to the system.
+#[derive(Clone, Copy)]
+pub(crate) struct Turn {
+    pub class: IoClass,
+    demand: Demand,
+    is_burst: bool,
+}
+
+impl Turn {
+    pub fn owner(&self) -> Owner {
+        self.demand.owner
+    }
+}
+
 pub(crate) enum Decision {
-    Serve(IoClass),
+    Serve(Turn),
     /// Wait for a new request, at most until the given time.
     Idle(Option<Instant>),
 }
 
 pub(crate) struct Scheduler {
+    users: UserShares,
     groups: FairShare<{ WRITE_CLASS_COUNT + 1 }>,
     classes: FairShare<OTHER_CLASS_COUNT>,
     repair_budget: TimeBudget,
-    write_burst_budget: TimeBudget,
-    /// The same for urgent reads.
-    read_burst_budget: TimeBudget,
-    pub has_urgent_read: bool,
     /// When a write of class `SmallWrite` last was served or none was queued.
     small_write_time: Instant,
 }
 
 impl Scheduler {
     pub fn new(max_repair_share: f64, now: Instant) -> Self {
-        let create_burst_budget = || TimeBudget {
-            rate: WRITE_BURST_RATE,
-            fill_time: MAX_WRITE_BURST_TIME.mul_f64(1.0 / WRITE_BURST_RATE - 1.0),
-            full_time: now,
-        };
         Self {
+            users: UserShares::new(now),
             groups: FairShare::new([BULK_WEIGHT, WRITE_WEIGHT, WRITE_WEIGHT, 1.0]),
             classes: FairShare::new(CLASS_WEIGHTS),
             small_write_time: now,
-            repair_budget: TimeBudget {
-                rate: max_repair_share * REPAIR_PACING_FACTOR,
-                fill_time: MAX_REPAIR_CREDIT,
-                full_time: now,
-            },
-            write_burst_budget: create_burst_budget(),
-            read_burst_budget: create_burst_budget(),
-            has_urgent_read: false,
+            repair_budget: TimeBudget::new(
+                max_repair_share * REPAIR_PACING_FACTOR,
+                MAX_REPAIR_CREDIT,
+                now,
+            ),
         }
     }
 
-    /// Whether queued bulk writes would go before all other classes.
-    pub fn has_burst_budget(&self, now: Instant) -> bool {
-        self.write_burst_budget.is_available(now)
+    /// Whether queued jobs of `owner` and `kind` would go before all others.
+    pub fn allows_burst(&self, owner: Owner, kind: BurstKind, now: Instant) -> bool {
+        self.users.allows_burst(owner, kind, now)
     }
 
-    pub fn allows_read_burst(&self, now: Instant) -> bool {
-        self.read_burst_budget.is_available(now)
-    }
-
-    pub fn choose_class(&mut self, is_queued: impl Fn(IoClass) -> bool, now: Instant) -> Decision {
-        let is_repair_allowed = self.repair_budget.is_available(now);
-        let is_ready = |class| is_queued(class) && (class != IoClass::Repair || is_repair_allowed);
-        if !is_queued(IoClass::SmallWrite) {
-            self.small_write_time = now;
+    /// `demands` is a result of [`crate::demand::list_demands`].
+    pub fn choose_turn(&mut self, demands: &[Demand], now: Instant) -> Decision {
+        let system = &demands[0];
+        let competitors = &demands[usize::from(demands.len() > 1)..];
+        self.users.start_round(competitors);
+        if let Some(turn) = self.choose_burst(demands, now) {
+            return Decision::Serve(turn);
         }
-        let burst_class = match is_queued(IoClass::Bulk) {
-            true => self.has_burst_budget(now).then_some(IoClass::Bulk),
-            false => {
-                (self.has_urgent_read && !is_queued(IoClass::Write) && self.allows_read_burst(now))
-                    .then_some(IoClass::Read)
-            }
+        let demand = *(self.users.find_next(competitors.iter())).expect("there is a competitor");
+        // While bulk appends are queued, a prefetch is due only shortly before its reader needs it.
+        let has_bulk_job = demand.has_job(IoClass::Bulk) || system.has_job(IoClass::Bulk);
+        let is_queued = |class| {
+            [&demand, system].iter().any(|demand| match has_bulk_job {
+                true => demand.has_due_job[class as usize],
+                false => demand.has_job(class),
+            })
         };
-        if let Some(burst_class) = burst_class {
-            let is_write_due = now >= self.small_write_time + SMALL_WRITE_INTERVAL;
-            return Decision::Serve(if is_write_due {
-                IoClass::SmallWrite
-            } else {
-                burst_class
-            });
-        }
-        let (write_classes, other_classes) = CLASSES.split_at(WRITE_CLASS_COUNT);
-        let group = self
-            .groups
-            .choose_queue(|group| match write_classes.get(group) {
-                Some(&class) => is_ready(class),
-                None => other_classes.iter().any(|&class| is_ready(class)),
-            });
-        match group {
-            Some(WRITE_CLASS_COUNT) => {
-                let index = self
-                    .classes
-                    .choose_queue(|index| is_ready(other_classes[index]));
-                Decision::Serve(other_classes[index.expect("the group has a ready class")])
-            }
-            Some(group) => Decision::Serve(write_classes[group]),
+        match self.choose_class(is_queued, now) {
+            Some(class) => Decision::Serve(Turn {
+                class,
+                demand,
+                is_burst: false,
+            }),
             None => Decision::Idle(
                 is_queued(IoClass::Repair).then(|| self.repair_budget.get_ready_time()),
             ),
         }
     }
 
-    /// Accounts for a batch of the class that was chosen last.
-    pub fn charge_class(&mut self, class: IoClass, start: Instant, drive_time: Duration) {
-        let drive_time = drive_time.min(MAX_CHARGE);
+    fn choose_burst(&mut self, demands: &[Demand], now: Instant) -> Option<Turn> {
+        let find_turn = |class, is_eligible: &dyn Fn(&Demand) -> bool| {
+            let candidates =
+                (demands.iter()).filter(|demand| demand.has_job(class) && is_eligible(demand));
+            let demand = *self.users.find_next(candidates)?;
+            Some(Turn {
+                class,
+                demand,
+                is_burst: true,
+            })
+        };
+        let is_writing =
+            |demand: &Demand| demand.has_job(IoClass::Bulk) || demand.has_job(IoClass::Write);
+        let burst = find_turn(IoClass::Bulk, &|demand| {
+            self.allows_burst(demand.owner, BurstKind::BulkWrites, now)
+        })
+        .or_else(|| {
+            find_turn(IoClass::Read, &|demand| {
+                demand.has_urgent_read
+                    && !is_writing(demand)
+                    && !is_writing(&demands[0])
+                    && self.allows_burst(demand.owner, BurstKind::UrgentReads, now)
+            })
+        });
+        match find_turn(IoClass::SmallWrite, &|_| true) {
+            Some(small_write) if now >= self.small_write_time + SMALL_WRITE_INTERVAL => {
+                burst.and(Some(small_write))
+            }
+            Some(_) => burst,
+            None => {
+                self.small_write_time = now;
+                burst
+            }
+        }
+    }
+
+    fn choose_class(
+        &mut self,
+        is_queued: impl Fn(IoClass) -> bool,
+        now: Instant,
+    ) -> Option<IoClass> {
+        let is_repair_allowed = self.repair_budget.is_available(now);
+        let is_ready = |class| is_queued(class) && (class != IoClass::Repair || is_repair_allowed);
+        let (write_classes, other_classes) = CLASSES.split_at(WRITE_CLASS_COUNT);
+        let group = self
+            .groups
+            .choose_queue(|group| match write_classes.get(group) {
+                Some(&class) => is_ready(class),
+                None => other_classes.iter().any(|&class| is_ready(class)),
+            })?;
+        write_classes.get(group).copied().or_else(|| {
+            let index = (self.classes).choose_queue(|index| is_ready(other_classes[index]));
+            Some(other_classes[index.expect("the group has a ready class")])
+        })
+    }
+
+    /// Accounts for the batch of the turn that was chosen last. `is_urgent` says that it was an urgent read.
+    pub fn charge_turn(
+        &mut self,
+        turn: &Turn,
+        is_urgent: bool,
+        start: Instant,
+        drive_time: Duration,
+    ) {
+        let (class, drive_time) = (turn.class, drive_time.min(MAX_CHARGE));
         let group = WRITE_CLASS_COUNT.min(class as usize);
         self.groups.charge_queue(group, drive_time);
         if let Some(index) = (class as usize).checked_sub(WRITE_CLASS_COUNT) {
             self.classes.charge_queue(index, drive_time);
         }
+        let kind = match class {
+            IoClass::Bulk => Some(BurstKind::BulkWrites),
+            IoClass::Read if is_urgent => Some(BurstKind::UrgentReads),
+            _ => None,
+        };
         match class {
-            IoClass::Bulk => self.write_burst_budget.charge_time(start, drive_time),
             IoClass::SmallWrite => self.small_write_time = start + drive_time,
-            IoClass::Read if self.has_urgent_read => {
-                self.read_burst_budget.charge_time(start, drive_time)
-            }
             IoClass::Repair => self.repair_budget.charge_time(start, drive_time),
             _ => {}
+        }
+        if class <= IoClass::Read {
+            (self.users).charge_batch(&turn.demand, kind, turn.is_burst, start, drive_time);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use shinglefs_protocol::share::Requester;
+
     use super::*;
+    use crate::user_shares::MAX_BURST_TIME;
+
+    const BATCH_TIME: Duration = Duration::from_millis(10);
+
+    fn create_demand(owner: Owner, is_queued: impl Fn(IoClass) -> bool) -> Demand {
+        let has_job = CLASSES.map(is_queued);
+        Demand {
+            owner,
+            has_job,
+            has_due_job: has_job,
+            ..Demand::default()
+        }
+    }
+
+    /// Runs a batch of `BATCH_TIME`, and returns its turn.
+    fn run_batch(scheduler: &mut Scheduler, demands: &[Demand], now: &mut Instant) -> Turn {
+        let Decision::Serve(turn) = scheduler.choose_turn(demands, *now) else {
+            panic!("the drive is idle");
+        };
+        scheduler.charge_turn(&turn, turn.demand.has_urgent_read, *now, BATCH_TIME);
+        *now += BATCH_TIME;
+        turn
+    }
+
+    /// Returns the time until the first batch of another class than `class`, and that class.
+    fn measure_burst(
+        scheduler: &mut Scheduler,
+        demands: &[Demand],
+        class: IoClass,
+        now: &mut Instant,
+    ) -> (Duration, IoClass) {
+        let start = *now;
+        loop {
+            let (elapsed, turn) = (*now - start, run_batch(scheduler, demands, now));
+            if turn.class != class {
+                return (elapsed, turn.class);
+            }
+        }
+    }
 
     /// Returns the fraction of 100 s that each class gets, given the time of each of its batches.
     fn measure_shares(batch_times_ms: &[(IoClass, u64)]) -> [f64; CLASS_COUNT] {
         let start = Instant::now();
         let (mut now, mut scheduler) = (start, Scheduler::new(0.3, start));
         let find_batch = |class| batch_times_ms.iter().find(|batch| batch.0 == class);
+        let demands = [create_demand(None, |class| find_batch(class).is_some())];
         let mut shares = [0.0; CLASS_COUNT];
         while now - start < Duration::from_secs(100) {
-            match scheduler.choose_class(|class| find_batch(class).is_some(), now) {
-                Decision::Serve(class) => {
-                    let drive_time = Duration::from_millis(find_batch(class).unwrap().1);
-                    scheduler.charge_class(class, now, drive_time);
-                    shares[class as usize] += drive_time.as_secs_f64() / 100.0;
+            match scheduler.choose_turn(&demands, now) {
+                Decision::Serve(turn) => {
+                    let drive_time = Duration::from_millis(find_batch(turn.class).unwrap().1);
+                    scheduler.charge_turn(&turn, false, now, drive_time);
+                    shares[turn.class as usize] += drive_time.as_secs_f64() / 100.0;
                     now += drive_time;
                 }
                 Decision::Idle(deadline) => now = deadline.unwrap(),
@@ -266,60 +333,99 @@ mod tests {
     fn bulk_burst_goes_first_again_after_five_seconds_of_other_writes() {
         let mut now = Instant::now();
         let mut scheduler = Scheduler::new(0.3, now);
-        let batch_time = Duration::from_millis(10);
         for _ in 0..2 {
-            let start = now;
-            while scheduler.choose_class(|class| class != IoClass::SmallWrite, now)
-                == Decision::Serve(IoClass::Bulk)
-            {
-                scheduler.charge_class(IoClass::Bulk, now, batch_time);
-                now += batch_time;
-            }
-            assert!((now - start).abs_diff(MAX_WRITE_BURST_TIME) <= 2 * batch_time);
+            let demands = [create_demand(None, |class| class != IoClass::SmallWrite)];
+            let (duration, _) = measure_burst(&mut scheduler, &demands, IoClass::Bulk, &mut now);
+            assert!(duration.abs_diff(MAX_BURST_TIME) <= 2 * BATCH_TIME);
+            let demands = [create_demand(None, |class| class == IoClass::Write)];
             for _ in 0..500 {
-                let decision = scheduler.choose_class(|class| class == IoClass::Write, now);
-                assert_eq!(decision, Decision::Serve(IoClass::Write));
-                scheduler.charge_class(IoClass::Write, now, batch_time);
-                now += batch_time;
+                assert_eq!(
+                    run_batch(&mut scheduler, &demands, &mut now).class,
+                    IoClass::Write
+                );
             }
         }
     }
 
     #[test]
-    fn small_writes_interrupt_a_burst_at_their_interval() {
-        let start = Instant::now();
-        let (mut now, mut scheduler) = (start, Scheduler::new(0.3, start));
-        let batch_time = Duration::from_millis(10);
-        for turn_count in 1..4 {
-            while scheduler.choose_class(|_| true, now) == Decision::Serve(IoClass::Bulk) {
-                scheduler.charge_class(IoClass::Bulk, now, batch_time);
-                now += batch_time;
+    fn small_writes_of_any_user_interrupt_a_burst_at_their_interval() {
+        let other_user = create_user_demand(2, &[IoClass::SmallWrite]);
+        for demands in [
+            vec![create_demand(None, |_| true)],
+            vec![
+                Demand::default(),
+                create_user_demand(1, &[IoClass::Bulk]),
+                other_user,
+            ],
+        ] {
+            let mut now = Instant::now();
+            let mut scheduler = Scheduler::new(0.3, now);
+            for _ in 0..3 {
+                assert_eq!(
+                    measure_burst(&mut scheduler, &demands, IoClass::Bulk, &mut now),
+                    (SMALL_WRITE_INTERVAL, IoClass::SmallWrite)
+                );
             }
-            assert_eq!(
-                scheduler.choose_class(|_| true, now),
-                Decision::Serve(IoClass::SmallWrite)
-            );
-            scheduler.charge_class(IoClass::SmallWrite, now, batch_time);
-            now += batch_time;
-            assert_eq!(
-                now - start,
-                turn_count * (SMALL_WRITE_INTERVAL + batch_time)
-            );
         }
     }
 
     #[test]
     fn urgent_reads_go_first_for_one_burst() {
-        let start = Instant::now();
-        let (mut now, mut scheduler) = (start, Scheduler::new(0.3, start));
-        scheduler.has_urgent_read = true;
-        let is_queued = |class| matches!(class, IoClass::Read | IoClass::Clean);
-        let batch_time = Duration::from_millis(10);
-        while scheduler.choose_class(is_queued, now) == Decision::Serve(IoClass::Read) {
-            scheduler.charge_class(IoClass::Read, now, batch_time);
-            now += batch_time;
+        let mut now = Instant::now();
+        let mut scheduler = Scheduler::new(0.3, now);
+        let demands = [Demand {
+            has_urgent_read: true,
+            ..create_demand(None, |class| {
+                matches!(class, IoClass::Read | IoClass::Clean)
+            })
+        }];
+        let (duration, _) = measure_burst(&mut scheduler, &demands, IoClass::Read, &mut now);
+        assert!(duration.abs_diff(MAX_BURST_TIME) <= 2 * BATCH_TIME);
+    }
+
+    fn create_user_demand(uid: u32, classes: &[IoClass]) -> Demand {
+        create_demand(Some(Requester::with_default_weight(uid)), |class| {
+            classes.contains(&class)
+        })
+    }
+
+    #[test]
+    fn sustained_writer_leaves_the_burst_to_another_user() {
+        let mut now = Instant::now();
+        let mut scheduler = Scheduler::new(0.3, now);
+        let mut demands = vec![Demand::default(), create_user_demand(1, &[IoClass::Bulk])];
+        for _ in 0..1000 {
+            run_batch(&mut scheduler, &demands, &mut now);
         }
-        assert!((now - start).abs_diff(MAX_WRITE_BURST_TIME) <= 2 * batch_time);
+        demands.push(create_user_demand(2, &[IoClass::Bulk]));
+        let start = now;
+        while run_batch(&mut scheduler, &demands, &mut now).owner() == demands[2].owner {}
+        assert!((now - start).abs_diff(MAX_BURST_TIME) <= 3 * BATCH_TIME);
+    }
+
+    #[test]
+    fn bursts_of_many_users_delay_a_reader_no_longer_than_one() {
+        let mut now = Instant::now();
+        let mut scheduler = Scheduler::new(0.3, now);
+        let mut demands = vec![Demand::default(), create_user_demand(0, &[IoClass::Read])];
+        demands.extend((1..20).map(|uid| create_user_demand(uid, &[IoClass::Bulk])));
+        let (duration, _) = measure_burst(&mut scheduler, &demands, IoClass::Bulk, &mut now);
+        assert!(duration.abs_diff(MAX_BURST_TIME) <= 2 * BATCH_TIME);
+    }
+
+    #[test]
+    fn maintenance_keeps_its_share_beside_several_users() {
+        for user_class in [IoClass::Read, IoClass::Write] {
+            let count_cleaner_batches = |user_count| {
+                let mut now = Instant::now();
+                let mut scheduler = Scheduler::new(0.3, now);
+                let mut demands = vec![create_demand(None, |class| class == IoClass::Clean)];
+                demands.extend((0..user_count).map(|uid| create_user_demand(uid, &[user_class])));
+                let turns = (0..1000).map(|_| run_batch(&mut scheduler, &demands, &mut now));
+                turns.filter(|turn| turn.class == IoClass::Clean).count()
+            };
+            assert_eq!(count_cleaner_batches(10), count_cleaner_batches(1));
+        }
     }
 
     #[test]

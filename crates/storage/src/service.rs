@@ -9,6 +9,7 @@ use shinglefs_protocol::drive::{
     FinishZone, GetDriveSpeed, ReadBlocks, ResetFreedZone, ResetZone,
 };
 use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::share::{DriveShares, GetDriveShares};
 use shinglefs_protocol::{AllocationId, DriveId, Error, GroupId, Result};
 use shinglefs_rpc::Router;
 use tokio::sync::watch;
@@ -149,6 +150,14 @@ impl StorageService {
         router.add(move |request: GetDriveSpeed| {
             let drive = service.get_drive(request.drive);
             async move { Ok(drive?.estimate_seconds_per_byte()) }
+        });
+        let service = self.clone();
+        router.add(move |_: GetDriveShares| {
+            let mut shares = DriveShares::default();
+            for drive in service.list_drives() {
+                shares.add_shares(drive.get_shares());
+            }
+            std::future::ready(Ok(shares))
         });
         let service = self.clone();
         router.add(move |request: FinishZone| {

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::ZoneState;
 use crate::append::{OpenZone, create_refusal};
+use crate::demand::{Owner, get_uid};
 use crate::load::{Direction, LoadMeter};
 use crate::neighbors::RecentMisses;
 use crate::scheduler::CLASS_COUNT;
@@ -23,9 +24,8 @@ use crate::zones::ZoneTable;
 pub(crate) const BLOCK_BYTES: u64 = BLOCK_SIZE_BYTES as u64;
 /// Limit on the jobs of one class, and on the queued pieces of one zone.
 pub(crate) const MAX_QUEUE_LENGTH: usize = 8192;
-
-/// Covers a batch of appends and the reads that become due at about the same time.
-const READ_DEADLINE_MARGIN: Duration = Duration::from_millis(300);
+/// A full class still takes this many jobs of each other owner, up to twice its limit.
+const MIN_OWNER_QUEUE_LENGTH: usize = 128;
 
 /// An urgent read that is this late is part of a backlog, not of a burst.
 const MAX_URGENT_READ_LATENESS: Duration = Duration::from_millis(800);
@@ -33,6 +33,7 @@ const MAX_URGENT_READ_LATENESS: Duration = Duration::from_millis(800);
 pub(crate) type Reply<T> = oneshot::Sender<Result<T>>;
 
 pub(crate) struct ReadJob {
+    pub owner: Owner,
     pub zone: ZoneId,
     /// In bytes from the start of the zone.
     pub range: Range<u64>,
@@ -45,14 +46,23 @@ pub(crate) struct ReadJob {
     pub reply: Reply<Option<Bytes>>,
 }
 
+impl ReadJob {
+    pub fn is_urgent(&self, now: Instant) -> bool {
+        self.slack < URGENT_READ_SLACK && now < self.deadline + MAX_URGENT_READ_LATENESS
+    }
+}
+
 pub(crate) enum Mutation {
-    /// Writes the zone's next pieces. An open zone has one such job if it has queued pieces.
+    /// Writes the zone's next pieces, whoever owns them. An open zone has one such job for each owner
+    /// of a queued piece, so no user waits for the turns of another.
     Append,
     Finish(Reply<()>),
     Reset(Reply<()>),
 }
 
 pub(crate) struct MutationJob {
+    pub owner: Owner,
+    pub queue_time: Instant,
     pub zone: ZoneId,
     pub generation: u32,
     pub mutation: Mutation,
@@ -62,6 +72,24 @@ pub(crate) struct MutationJob {
 pub(crate) enum Job {
     Read(ReadJob),
     Mutation(MutationJob),
+}
+
+impl Job {
+    pub fn owner(&self) -> Owner {
+        match self {
+            Self::Read(read) => read.owner,
+            Self::Mutation(mutation) => mutation.owner,
+        }
+    }
+
+    /// Whether the job may run in a turn of `owner`.
+    pub fn is_in_turn(&self, owner: Owner) -> bool {
+        self.owner().is_none() || get_uid(self.owner()) == get_uid(owner)
+    }
+
+    fn is_append_to(&self, zone: ZoneId) -> bool {
+        matches!(self, Self::Mutation(job) if job.zone == zone && matches!(job.mutation, Mutation::Append))
+    }
 }
 
 /// What a drive has noticed that may have damaged its columns.
@@ -199,6 +227,18 @@ impl DriveState {
         }
     }
 
+    /// Fails if `class` has no space for another job of `owner`.
+    pub fn admit_job(&self, class: IoClass, owner: Owner) -> Result<()> {
+        let queue = &self.queues[class as usize];
+        let own_jobs = (queue.iter()).filter(|job| get_uid(job.owner()) == get_uid(owner));
+        if (MAX_QUEUE_LENGTH..2 * MAX_QUEUE_LENGTH).contains(&queue.len())
+            && own_jobs.take(MIN_OWNER_QUEUE_LENGTH).count() < MIN_OWNER_QUEUE_LENGTH
+        {
+            return Ok(());
+        }
+        self.check_queue_length(class, queue.len())
+    }
+
     pub fn check_queue_length(&self, class: IoClass, queue_length: usize) -> Result<()> {
         if queue_length < MAX_QUEUE_LENGTH {
             return Ok(());
@@ -231,55 +271,65 @@ impl DriveState {
         queue.insert(queue.len() - later_count, Job::Read(read));
     }
 
-    /// Returns whether the next read is urgent. If `is_promoted`, an urgent read moves there first.
-    pub fn find_urgent_read(&mut self, is_promoted: bool, now: Instant) -> bool {
+    /// Returns whether the next read in a turn of `owner` is urgent. If `is_promoted`, an urgent read
+    /// moves there first.
+    pub fn find_urgent_read(&mut self, owner: Owner, is_promoted: bool, now: Instant) -> bool {
         let queue = &mut self.queues[IoClass::Read as usize];
-        let is_urgent = |job: &Job| {
-            matches!(job, Job::Read(read)
-                if read.slack < URGENT_READ_SLACK && now < read.deadline + MAX_URGENT_READ_LATENESS)
-        };
+        let is_urgent = |job: &Job| matches!(job, Job::Read(read) if read.is_urgent(now));
         if is_promoted
-            && let Some(job) = queue
-                .iter()
-                .position(is_urgent)
+            && let Some(job) = (queue.iter())
+                .position(|job| job.is_in_turn(owner) && is_urgent(job))
                 .and_then(|index| queue.remove(index))
         {
             queue.push_front(job);
         }
-        queue.front().is_some_and(is_urgent)
+        (queue.iter().find(|job| job.is_in_turn(owner))).is_some_and(is_urgent)
     }
 
-    /// While bulk appends are queued, a prefetch is due only shortly before its reader needs it.
-    pub fn has_due_job(&self, class: IoClass, now: Instant) -> bool {
-        self.queues[class as usize]
-            .front()
-            .is_some_and(|job| match job {
-                Job::Read(read) => {
-                    read.deadline <= now + READ_DEADLINE_MARGIN
-                        || self.queues[IoClass::Bulk as usize].is_empty()
-                }
-                Job::Mutation(_) => true,
-            })
-    }
-
+    /// Queues a finish or a reset, which belongs to the system.
     pub fn queue_mutation(&mut self, class: IoClass, zone: ZoneId, mutation: Mutation) {
+        self.push_mutation(class, zone, mutation, None, Instant::now());
+    }
+
+    /// Queues the job of `owner` for `zone`, if the zone has a piece of that owner.
+    pub fn queue_append(&mut self, class: IoClass, zone: ZoneId, owner: Owner) {
+        if let Some(queue_time) = self.open_zones[&zone].find_queue_time(owner) {
+            self.push_mutation(class, zone, Mutation::Append, owner, queue_time);
+        }
+    }
+
+    fn push_mutation(
+        &mut self,
+        class: IoClass,
+        zone: ZoneId,
+        mutation: Mutation,
+        owner: Owner,
+        queue_time: Instant,
+    ) {
         self.queues[class as usize].push_back(Job::Mutation(MutationJob {
+            owner,
+            queue_time,
             zone,
             generation: self.zones.get_entry(zone).generation,
             mutation,
         }));
     }
 
-    /// Gives the queued pieces of `zone` the class of a small write that must wait for them.
-    pub fn promote_append(&mut self, zone: ZoneId) {
+    /// Removes the jobs of the owners that have no piece left in `zone`.
+    pub fn remove_completed_appends(&mut self, zone: ZoneId) {
+        let open_zone = &self.open_zones[&zone];
+        for queue in &mut self.queues {
+            queue.retain(|job| {
+                !job.is_append_to(zone) || open_zone.find_queue_time(job.owner()).is_some()
+            });
+        }
+    }
+
+    /// Gives the queued pieces of `zone` the class of a small write of `owner` that must wait for them.
+    pub fn promote_append(&mut self, zone: ZoneId, owner: Owner) {
         let queue = &mut self.queues[IoClass::Write as usize];
-        let is_append = |job: &Job| match job {
-            Job::Mutation(job) => job.zone == zone && matches!(job.mutation, Mutation::Append),
-            Job::Read(_) => false,
-        };
-        let job = queue
-            .iter()
-            .position(is_append)
+        let job = (queue.iter())
+            .position(|job| job.is_append_to(zone) && get_uid(job.owner()) == get_uid(owner))
             .and_then(|index| queue.remove(index));
         self.queues[IoClass::SmallWrite as usize].extend(job);
     }

@@ -16,12 +16,14 @@ use shinglefs_zone::{IDLE_PROBE_INTERVAL, ZoneError, ZonedDevice, probe_drive};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::demand::{Owner, get_uid, list_demands};
 use crate::health::HealthMonitor;
 use crate::load::Direction;
 use crate::scheduler::{Decision, Scheduler};
 use crate::state::{
     BLOCK_BYTES, Job, Mutation, MutationJob, ReadJob, Reply, SharedDrive, get_block_offset,
 };
+use crate::user_shares::BurstKind;
 use crate::{DriveConfig, ZoneState};
 
 /// A batch starts no further mutation after this time, so a read never waits long for one batch.
@@ -92,13 +94,8 @@ impl Worker {
                 continue;
             }
             let start = Instant::now();
-            let decision = {
-                let mut state = self.shared.state.lock();
-                let is_promoted = self.scheduler.allows_read_burst(start);
-                self.scheduler.has_urgent_read = state.find_urgent_read(is_promoted, start);
-                self.scheduler
-                    .choose_class(|class| state.has_due_job(class, start), start)
-            };
+            let demands = list_demands(&self.shared.state.lock().queues, start);
+            let decision = self.scheduler.choose_turn(&demands, start);
             let shared = self.shared.clone();
             let job_queued = shared.job_queued.notified();
             match decision {
@@ -115,14 +112,25 @@ impl Worker {
                     }
                 }
                 Decision::Idle(Some(deadline)) => drop(timeout_at(deadline, job_queued).await),
-                Decision::Serve(class) => {
-                    shared.state.lock().load.start_batch(start);
-                    let direction = self.execute_batch(class, start).await;
+                Decision::Serve(turn) => {
+                    let (class, owner) = (turn.class, turn.owner());
+                    let is_urgent = {
+                        let mut state = shared.state.lock();
+                        state.load.start_batch(start);
+                        let is_promoted =
+                            (self.scheduler).allows_burst(owner, BurstKind::UrgentReads, start);
+                        class == IoClass::Read && state.find_urgent_read(owner, is_promoted, start)
+                    };
+                    let direction = self.execute_batch(class, owner, start).await;
                     let now = Instant::now();
                     tracing::trace!(drive = ?shared.label.drive, ?class, elapsed = ?(now - start), "served a batch");
-                    self.scheduler.charge_class(class, start, now - start);
+                    self.scheduler
+                        .charge_turn(&turn, is_urgent, start, now - start);
                     let load = &mut self.shared.state.lock().load;
                     load.record_batch(class, direction, now - start, now);
+                    if let Some(uid) = get_uid(owner).filter(|_| class <= IoClass::Read) {
+                        load.record_user_time(uid, now - start, now);
+                    }
                 }
             }
         }
@@ -135,7 +143,7 @@ impl Worker {
         self.shared.state.lock().load.record_probe(start.elapsed());
     }
 
-    async fn execute_batch(&mut self, class: IoClass, start: Instant) -> Direction {
+    async fn execute_batch(&mut self, class: IoClass, owner: Owner, start: Instant) -> Direction {
         if self.slow_failure_expiry <= Instant::now() {
             self.slow_failures.clear();
         }
@@ -148,13 +156,13 @@ impl Worker {
         let (mut transfers, mut length_bytes) = (Vec::new(), 0);
         while transfers.len() < queue_depth
             && length_bytes < self.shared.max_transfer_bytes / 2
-            && let Some((range, reads)) = self.take_reads(class)
+            && let Some((range, reads)) = self.take_reads(class, owner)
         {
             length_bytes += range.end - range.start;
             transfers.push((range, reads));
         }
         if transfers.is_empty() {
-            self.execute_mutations(class, start).await;
+            self.execute_mutations(class, owner, start).await;
             return Direction::Write;
         }
         // The slices of several transfers would alternate, with a seek each.
@@ -182,14 +190,15 @@ impl Worker {
         load.record_transfer(class, direction, length_bytes, start.elapsed());
     }
 
-    /// If the oldest job is a read, takes it and the reads near it, and returns their range.
+    /// If the oldest job in the turn of `owner` is a read, takes it and the reads near it, and returns their range.
     /// A read that needs no seek goes first if its deadline is not much later.
-    fn take_reads(&mut self, class: IoClass) -> Option<(Range<u64>, Vec<ReadJob>)> {
+    fn take_reads(&mut self, class: IoClass, owner: Owner) -> Option<(Range<u64>, Vec<ReadJob>)> {
         let queue = &mut self.shared.state.lock().queues[class as usize];
-        let Some(Job::Read(first)) = queue.front() else {
+        let jobs = queue.iter().filter(|job| job.is_in_turn(owner));
+        let Some(Job::Read(first)) = jobs.clone().next() else {
             return None;
         };
-        let mut candidates = queue.iter().map_while(|job| match job {
+        let mut candidates = jobs.map_while(|job| match job {
             Job::Read(read) if read.deadline <= first.deadline + MAX_READ_REORDERING => Some(read),
             _ => None,
         });
@@ -208,6 +217,8 @@ impl Worker {
                 read.range.start <= range.end + max_gap_bytes
                     && range.start <= read.range.end + max_gap_bytes
                     && joined.end - joined.start <= max_bytes
+                    // Another user's read must not lengthen the transfer.
+                    && (job.is_in_turn(owner) || joined == *range)
             }
             _ => false,
         };
@@ -264,9 +275,9 @@ impl Worker {
     }
 
     fn is_burst_waiting(&self) -> bool {
-        let now = Instant::now();
-        self.scheduler.has_burst_budget(now)
-            && self.shared.state.lock().has_due_job(IoClass::Bulk, now)
+        let (now, state) = (Instant::now(), self.shared.state.lock());
+        (state.queues[IoClass::Bulk as usize].iter())
+            .any(|job| (self.scheduler).allows_burst(job.owner(), BurstKind::BulkWrites, now))
     }
 
     async fn read_range(
@@ -352,11 +363,17 @@ impl Worker {
         }
     }
 
-    /// Takes the oldest mutation among the first `*job_count` jobs, and reduces that count.
-    fn take_mutation(&self, class: IoClass, job_count: &mut usize) -> Option<MutationJob> {
+    /// Takes the oldest mutation in the turn of `owner` among the first `*job_count` jobs, and reduces that count.
+    fn take_mutation(
+        &self,
+        class: IoClass,
+        owner: Owner,
+        job_count: &mut usize,
+    ) -> Option<MutationJob> {
         let queue = &mut self.shared.state.lock().queues[class as usize];
         let mut jobs = queue.iter().take(*job_count);
-        let index = jobs.position(|job| matches!(job, Job::Mutation(_)))?;
+        let index =
+            jobs.position(|job| matches!(job, Job::Mutation(_)) && job.is_in_turn(owner))?;
         *job_count -= 1;
         match queue.remove(index)? {
             Job::Mutation(job) => Some(job),
@@ -364,13 +381,13 @@ impl Worker {
         }
     }
 
-    async fn execute_mutations(&mut self, class: IoClass, start: Instant) {
+    async fn execute_mutations(&mut self, class: IoClass, owner: Owner, start: Instant) {
         // Jobs that arrive during the batch wait for the next one, or they would delay the flush.
         let mut job_count = self.shared.state.lock().queues[class as usize].len();
         let mut completions = Vec::new();
         while start.elapsed() < MAX_BATCH_TIME
             && (class <= IoClass::SmallWrite || !self.is_burst_waiting())
-            && let Some(job) = self.take_mutation(class, &mut job_count)
+            && let Some(job) = self.take_mutation(class, owner, &mut job_count)
         {
             let (zone, generation) = (job.zone, job.generation);
             let completion = self.execute_mutation(class, job).await;
@@ -412,7 +429,9 @@ impl Worker {
         };
         let is_current = entry.generation == job.generation;
         let (reply, result) = match job.mutation {
-            Mutation::Append if is_current => return self.write_pieces(class, zone).await,
+            Mutation::Append if is_current => {
+                return self.write_pieces(class, zone, job.owner).await;
+            }
             Mutation::Append => return None,
             // It needs no flush, since recovery repeats it.
             Mutation::Finish(reply) if is_current && has_slot => {
@@ -468,16 +487,23 @@ impl Worker {
     }
 
     /// Writes the next pieces of `zone`, after its header if they are the first.
-    async fn write_pieces(&mut self, class: IoClass, zone: ZoneId) -> Option<Completion> {
+    async fn write_pieces(
+        &mut self,
+        class: IoClass,
+        zone: ZoneId,
+        owner: Owner,
+    ) -> Option<Completion> {
         let (offset_bytes, buffers, block_count) = {
             let mut state = self.shared.state.lock();
             let open_zone = state.open_zones.get_mut(&zone)?;
             let mut offset_bytes = get_block_offset(open_zone.dispatched_block_count);
-            let mut buffers = open_zone.dispatch_pieces(self.shared.max_transfer_bytes as usize);
+            let (mut buffers, has_other_owner) =
+                open_zone.dispatch_pieces(owner, self.shared.max_transfer_bytes as usize);
             let block_count = open_zone.dispatched_block_count;
-            if open_zone.count_queued_pieces() > 0 {
-                state.queue_mutation(class, zone, Mutation::Append);
+            if has_other_owner {
+                state.remove_completed_appends(zone);
             }
+            state.queue_append(class, zone, owner);
             let entry = state.zones.get_entry_mut(zone);
             if !std::mem::replace(&mut entry.is_written, true) {
                 let header = entry.header.expect("an open zone has a header");

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{DirectoryEntry, DirectoryPage, FileKind};
+use shinglefs_rpc::inherit_requester;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Access, Client};
@@ -123,7 +124,7 @@ impl Client {
     pub(crate) fn advance_scan(&self, directory: InodeId, file: InodeId) {
         let start_prefetch = |entry: DirectoryEntry, is_data_needed| {
             let client = self.clone();
-            AbortOnDropHandle::new(tokio::spawn(async move {
+            AbortOnDropHandle::new(tokio::spawn(inherit_requester(async move {
                 if client.resolve_entry(directory, &entry.name).await.is_ok()
                     && is_data_needed
                     && let Ok(file) = client.open_file(entry.target.inode, Access::ReadOnly).await
@@ -131,7 +132,7 @@ impl Client {
                     file.inode.prefetch_small_file();
                     tokio::time::sleep(HOLD_DURATION).await;
                 }
-            }))
+            })))
         };
         self.state
             .directory_scans

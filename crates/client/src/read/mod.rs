@@ -67,6 +67,8 @@ impl File {
     /// file. A read of unbuffered bytes past the cached size asks the shard for the current size.
     pub async fn read(&self, offset: u64, length_bytes: usize) -> Result<Vec<Bytes>> {
         let inode = &self.inode;
+        let charged_bytes = self.clamp_to_known_size(offset, length_bytes as u64);
+        inode.client.rate_limiter().admit_call(charged_bytes).await;
         inode.confirm_locks().await?;
         inode.client.balance_buffers();
         let range = offset..offset.saturating_add(length_bytes as u64);

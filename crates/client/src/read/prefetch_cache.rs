@@ -20,6 +20,7 @@ use bytes::Bytes;
 use shinglefs_protocol::drive::MAX_READ_SLACK;
 use shinglefs_protocol::segment::{Extent, StripeAddress};
 use shinglefs_protocol::{InodeId, Result};
+use shinglefs_rpc::inherit_requester;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -168,10 +169,10 @@ impl PrefetchCache {
             let charge = DecodeCharge::new(self.decode_bytes.clone(), decode_bytes);
             let data = Arc::new(SetOnce::new());
             let (future, output) = (fetch(extent), data.clone());
-            let task = tokio::spawn(async move {
+            let task = tokio::spawn(inherit_requester(async move {
                 let _ = output.set(future.await);
                 drop(charge);
-            });
+            }));
             let slot = Slot {
                 chunk: Arc::new(Chunk {
                     data,

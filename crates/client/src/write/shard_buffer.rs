@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::file::{Attributes, CommitWrites, MAX_EXTENT_COUNT};
 use shinglefs_protocol::segment::Lifetime;
+use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
+use shinglefs_rpc::{get_requester, run_for_requester};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -38,6 +40,8 @@ pub(super) struct State {
     /// A file stays here while it is open, dirty, incomplete, or part of a batch or commit in flight.
     files: BTreeMap<InodeId, FileState>,
     dirty_inodes: BTreeSet<InodeId>,
+    /// The user who last wrote to each of `files`. A stripe or a commit counts for that of its first file.
+    writers: BTreeMap<InodeId, Requester>,
     /// The files that lack dropped bytes.
     incomplete_inodes: BTreeSet<InodeId>,
     batch_counts: BatchCounts,
@@ -83,6 +87,7 @@ impl State {
             self.dirty_inodes.remove(&inode);
             if file.reference_count == 0 && !is_incomplete && file.leases.is_none() {
                 self.files.remove(&inode);
+                self.writers.remove(&inode);
             }
         }
     }
@@ -97,6 +102,7 @@ impl ShardBuffer {
             ),
             files: BTreeMap::new(),
             dirty_inodes: BTreeSet::new(),
+            writers: BTreeMap::new(),
             incomplete_inodes: BTreeSet::new(),
             batch_counts: BatchCounts::new(),
             delay: BatchDelay::default(),
@@ -169,6 +175,9 @@ impl ShardBuffer {
         state.bulk_bytes += count_bulk_bytes(file, parameters).saturating_sub(previous_bytes);
         let was_clean = state.dirty_inodes.is_empty();
         state.dirty_inodes.insert(inode);
+        state
+            .writers
+            .extend(get_requester().map(|requester| (inode, requester)));
         if was_clean
             || state.bulk_bytes >= parameters.max_stripe_payload_bytes()
             || *self.context.stalled_write_count.borrow() > 0
@@ -219,12 +228,16 @@ impl ShardBuffer {
             let (dirty_count, deadline) = {
                 let mut state = self.state.lock();
                 for batch in self.take_batches(&mut state, is_stalled) {
-                    tasks.spawn(self.clone().write_batch(batch));
+                    let writer = (batch.chunks.first())
+                        .and_then(|(inode, _)| state.writers.get(inode).copied());
+                    tasks.spawn(run_for_requester(writer, self.clone().write_batch(batch)));
                 }
                 while let Some(session) = state.leases.find_session()
                     && let Some((inodes, request)) = self.take_commit(&mut state)
                 {
-                    tasks.spawn(self.clone().send_commit(session, inodes, request));
+                    let writer = state.writers.get(&inodes[0]).copied();
+                    let commit = self.clone().send_commit(session, inodes, request);
+                    tasks.spawn(run_for_requester(writer, commit));
                 }
                 (state.dirty_inodes.len(), state.delay.deadline)
             };

@@ -9,6 +9,7 @@ use shinglefs_protocol::cluster::{
     NodeInfo, NodeLiveness, NodeMode,
 };
 use shinglefs_protocol::maintenance::FindDependentSegment;
+use shinglefs_protocol::share::{MAX_USER_SHARE_COUNT, MAX_WEIGHT};
 use shinglefs_protocol::{
     DriveId, Error, GroupId, MAX_SHARD_COUNT, NodeId, PARITY_COLUMN_COUNT, Result,
 };
@@ -218,6 +219,19 @@ impl Monitor {
                     return Err(create_refusal(format!(
                         "{} still has {drive}; drain it, detach it, and then remove it",
                         info.node
+                    )));
+                }
+            }
+            AdminAction::SetUserShare(_, share) => {
+                if share.weight.get() > MAX_WEIGHT {
+                    return Err(create_refusal(format!(
+                        "the weight is {}, expected at most {MAX_WEIGHT}",
+                        share.weight
+                    )));
+                }
+                if next_map.user_shares.len() > MAX_USER_SHARE_COUNT {
+                    return Err(create_refusal(format!(
+                        "{MAX_USER_SHARE_COUNT} users have a share, which is the most; remove one"
                     )));
                 }
             }

@@ -9,6 +9,7 @@ mod monitor;
 mod mounts;
 mod problems;
 mod publisher;
+mod rate_limits;
 mod rebuilds;
 mod shards;
 mod status;

@@ -6,13 +6,15 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use shinglefs_protocol::activity::{
-    ActivitySummary, MAX_REPORTED_BURST_COUNT, MAX_REPORTED_TEXT_BYTES, MountActivity,
-    OperationTable, ReportActivity,
+    ActivityReply, ActivitySummary, MAX_REPORTED_BURST_COUNT, MAX_REPORTED_TEXT_BYTES,
+    MountActivity, OperationTable, ReportActivity,
 };
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::session::SESSION_TIMEOUT;
+use shinglefs_protocol::share::{RateLimit, UserShare};
 use tokio::time::Instant;
 
+use super::rate_limits::divide_limits;
 use crate::BurstTable;
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_secs(2);
@@ -29,6 +31,9 @@ pub(crate) struct MountTable {
     bursts: BurstTable,
     start_time: Instant,
     next_expiry_time: Instant,
+    /// By user id, for one mount.
+    limits: BTreeMap<u32, RateLimit>,
+    next_division_time: Instant,
 }
 
 fn truncate_text(text: &mut String) {
@@ -44,11 +49,17 @@ impl MountTable {
             bursts: BurstTable::new(parameters.max_stripe_payload_bytes() as u64),
             start_time: now,
             next_expiry_time: now,
+            limits: BTreeMap::new(),
+            next_division_time: now,
         }
     }
 
-    /// Returns the time until the mount's next report.
-    pub fn record_report(&mut self, report: ReportActivity, now: Instant) -> Duration {
+    pub fn record_report(
+        &mut self,
+        report: ReportActivity,
+        shares: &BTreeMap<u32, UserShare>,
+        now: Instant,
+    ) -> ActivityReply {
         self.remove_silent_mounts(now);
         for mut burst in report.bursts.into_iter().take(MAX_REPORTED_BURST_COUNT) {
             truncate_text(&mut burst.path);
@@ -66,7 +77,16 @@ impl MountTable {
             self.mounts
                 .insert(activity.identity.mount_id, (activity, now));
         }
-        self.get_report_interval()
+        let interval = self.get_report_interval();
+        if now >= self.next_division_time {
+            // A mount that has missed two reports has no current rate.
+            let reports = (self.mounts.values()).filter(|(_, time)| now < *time + 3 * interval);
+            self.limits =
+                divide_limits(shares, &self.limits, reports.map(|(activity, _)| activity));
+            self.next_division_time = now + interval / 2;
+        }
+        let limits = self.limits.clone();
+        ActivityReply { interval, limits }
     }
 
     pub fn list_mounts(
@@ -141,7 +161,7 @@ mod tests {
         for mount_id in 1..=15_000 {
             let mut report = ReportActivity::default();
             report.activity.identity.mount_id = mount_id;
-            table.record_report(report, now);
+            table.record_report(report, &BTreeMap::new(), now);
         }
         assert_eq!(table.get_report_interval(), Duration::from_secs(15));
         let page_lengths = [0, 8192, 15_000].map(|after| table.list_mounts(after, now).len());

@@ -23,6 +23,7 @@ use shinglefs_protocol::activity::Operation;
 use shinglefs_protocol::activity::wait_history::WAIT_HISTORY_XATTR;
 use shinglefs_protocol::file::{Attributes, CLUSTER_XATTR, FileLock, LINK_XATTR, RenameMode};
 use shinglefs_protocol::{InodeId, codec};
+use shinglefs_rpc::{call_for_requester, run_for_requester};
 
 use crate::cache::size::InodeLock;
 use crate::context::RequestContext;
@@ -87,9 +88,10 @@ macro_rules! dispatch {
                     let value = $operation;
                     RequestResult::Ok(value)
                 };
+                let user = fence_services.client.create_requester(requester.uid);
                 let requester = matches!($kind, Mutation).then_some(requester);
                 let fence = fence_services.create_fence(requester);
-                fence.run_change(pin!(operation)).await
+                run_for_requester(Some(user), fence.run_change(pin!(operation))).await
             },
             move |result| match result {
                 Ok(value) => {
@@ -733,7 +735,8 @@ impl Filesystem for FuseFilesystem {
         }
         let is_positioned = !write.is_cached && !write.is_append;
         let handoff = (is_positioned.then(|| open.cache.begin_handoff(handle.0))).flatten();
-        let write = writer.begin_write(&open, write, data);
+        let user = Some(client.create_requester(requester.uid));
+        let write = call_for_requester(user, || writer.begin_write(&open, write, data));
         if write.is_none() && handoff.is_none() {
             reply.written(length_bytes);
             return call.record_reply(client, length_bytes.into());

@@ -6,6 +6,7 @@
 //! - An answer that relies on the absence of a proposal in flight (a lease, an abort, an orphan
 //!   zone) is given only while no proposal is in doubt; see [`ShardLeader::read_settled`].
 
+mod admission;
 mod allocation;
 mod announced_closes;
 mod background;
@@ -133,6 +134,7 @@ pub struct ShardLeader {
     allocator: Mutex<Allocator>,
     allocator_changes: mpsc::UnboundedSender<allocation::AllocatorChange>,
     move_permits: Semaphore,
+    admission: admission::Admission,
     /// Nothing else is locked while this is.
     inode_placer: Mutex<InodePlacer>,
     pub(crate) request_rate: RequestRate,
@@ -240,6 +242,7 @@ impl ShardLeader {
             allocator: Mutex::new(allocator),
             allocator_changes,
             move_permits: Semaphore::new(MAX_PENDING_MOVE_COUNT),
+            admission: admission::Admission::default(),
         });
         leader.start_background_tasks();
         leader.spawn_in_term(leader.clone().run_allocator_changes(change_receiver));

@@ -32,6 +32,18 @@ impl ShardLeader {
         }
     }
 
+    /// Waits for the turn of a mutation's user, and then checks `deadline`. The mutation holds the result.
+    pub(crate) async fn admit_mutation(
+        &self,
+        deadline: Option<TermTime>,
+    ) -> Result<Option<super::admission::Slot<'_>>> {
+        let slot = match shinglefs_rpc::get_requester() {
+            Some(requester) => Some(self.admission.acquire_slot(requester).await),
+            None => None,
+        };
+        self.check_deadline(deadline).await.map(|()| slot)
+    }
+
     /// The sender of a delayed mutation may have lost a lock on another shard.
     pub(crate) async fn check_deadline(&self, deadline: Option<TermTime>) -> Result<()> {
         let now = self.get_term_time();

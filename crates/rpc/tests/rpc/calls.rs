@@ -2,8 +2,12 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::{Error, FileError, Role};
-use shinglefs_rpc::{MAX_PAYLOAD_BYTES, RpcClient};
+use shinglefs_rpc::{
+    MAX_PAYLOAD_BYTES, MemoryNetwork, Network, Router, RpcClient, RpcServer, get_requester,
+    run_for_requester,
+};
 use tokio::time::Duration;
 
 use crate::fixture::*;
@@ -29,6 +33,30 @@ async fn call_returns_concatenated_payload() {
             .await
             .unwrap();
         assert!(actual == (9, expected), "size_bytes={size_bytes}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn handler_runs_for_the_requester_of_its_call() {
+    let (network, mut router) = (MemoryNetwork::new(1), Router::new());
+    router.add::<Echo>(|_| async {
+        Ok(get_requester().map_or(0, |user| u64::from(user.uid) + u64::from(user.weight.get())))
+    });
+    let listener = network
+        .create_host("server", Role::Node)
+        .listen("server:1")
+        .await;
+    let server = RpcServer::start(listener.unwrap(), router);
+    let (client, address) = (
+        RpcClient::new(network.create_host("client", Role::Client)),
+        server.local_address(),
+    );
+    for (uid, expected) in [(Some(7), 107), (None, 0), (Some(0), 100)] {
+        let call = client.call(&address, &Echo(0), TIMEOUT);
+        assert_eq!(
+            run_for_requester(uid.map(Requester::with_default_weight), call).await,
+            Ok(expected)
+        );
     }
 }
 

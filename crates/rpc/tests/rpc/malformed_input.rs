@@ -34,6 +34,8 @@ fn encode_header(kind: u16, body_bytes: usize, payload_bytes: usize) -> Vec<u8> 
     bytes.put_u16_le(1);
     bytes.put_u16_le(kind);
     bytes.put_u16_le(u16::MAX);
+    bytes.put_u32_le(0);
+    bytes.put_u16_le(0);
     bytes.put_u32_le(body_bytes as u32);
     bytes.put_u32_le(payload_bytes as u32);
     bytes

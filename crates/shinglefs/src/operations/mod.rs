@@ -16,6 +16,7 @@ mod node_record;
 pub mod paths;
 pub mod quota;
 pub mod scrub;
+pub mod share;
 pub mod space;
 pub mod top;
 pub mod topology;

@@ -13,6 +13,7 @@ use shinglefs_protocol::activity::{
 use shinglefs_protocol::cluster::ClusterMap;
 
 use super::mounts::{fetch_mounts, format_location};
+use super::share::format_shares;
 use super::{format_table, wait_for_leader};
 use crate::admin::AdminArguments;
 use crate::process::print_line;
@@ -172,6 +173,7 @@ pub async fn run_top(TopArguments { admin, once, rows }: TopArguments) -> Result
         );
         let mut tables = vec![
             format_loads("UID", &mounts, rows, |_, uid, _| format_uid(uid)),
+            format_shares(&cluster, rows).await,
             format_loads("MOUNT", &mounts, rows, |mount, _, _| {
                 format_location(&mount.identity)
             }),

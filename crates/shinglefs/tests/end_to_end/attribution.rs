@@ -109,3 +109,42 @@ fn eviction_releases_the_lock_and_the_deleted_file_and_ends_the_mount() {
     assert_success(cluster.run_local("up"));
     assert_content(&get_path("0/locked"), b"");
 }
+
+#[test]
+fn share_shows_drive_time_and_limits_its_user() {
+    let cluster = TestCluster::start(5, 2);
+    let uid = rustix::process::getuid().as_raw();
+    let run_share = |arguments: &str| cluster.run_admin(&format!("share {arguments} --user {uid}"));
+    assert_error(run_share("set --weight 10001"), "at most 10000");
+    assert_success(run_share("set --weight 250"));
+    assert_success(run_share("set --bandwidth 1MiB"));
+    let find_row = |command| {
+        find_line(
+            &cluster,
+            command,
+            &[&format!("{uid} "), "% ", " 250 ", "1.0 MiB/s"],
+        )
+    };
+    wait_until(|| find_row("top").is_some() && find_row("share list").is_some());
+
+    // A slow host only adds to these times. A call's bytes delay the next call.
+    let content = generate_content(0, 3 << 20);
+    let is_paced = |start_time: std::time::Instant| start_time.elapsed().as_secs_f64() > 1.5;
+    let mut name = 0;
+    wait_until(|| {
+        name += 1;
+        let get_path = |mount| cluster.directory().join(format!("mnt/{mount}/{name}"));
+        let write_time = std::time::Instant::now();
+        save_file(&get_path(0), &content);
+        let (is_write_paced, read_time) = (is_paced(write_time), std::time::Instant::now());
+        assert_content(&get_path(1), &content);
+        is_write_paced && is_paced(read_time)
+    });
+
+    // Without a setting, a user is listed only for drive time.
+    assert_success(run_share("remove"));
+    wait_until(|| {
+        save_file(&cluster.directory().join("mnt/0/1"), &content);
+        find_line(&cluster, "share list", &[&format!("{uid} "), "% ", " 100 "]).is_some()
+    });
+}

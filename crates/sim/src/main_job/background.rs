@@ -1,5 +1,6 @@
 //! The load beside the checkpoints: paced readers of a corpus, and skewed churn that holds the fill level.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +12,10 @@ use rand_distr::{Distribution, LogNormal};
 use shinglefs_client::Client;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{RenameEntry, RenameMode};
+use shinglefs_rpc::run_for_requester;
 use tokio::time::{Instant, sleep_until};
 
+use super::competitor::JOB_USER;
 use super::options::{MainJobOptions, SCALE};
 use crate::Cluster;
 use crate::files::{
@@ -24,8 +27,8 @@ const READER_COUNT: f64 = 1436.0;
 const READER_BYTES_PER_SECOND: f64 = 100e9 / SCALE as f64;
 const CHURN_BYTES_PER_SECOND: f64 = 2e9 / SCALE as f64;
 const MEAN_FILE_BYTES: f64 = 3e6 / SCALE as f64;
-const CORPUS_FILE_BYTES: usize = (512 << 20) / SCALE;
-const READ_BYTES: usize = (8 << 20) / SCALE;
+pub(super) const CORPUS_FILE_BYTES: usize = (512 << 20) / SCALE;
+pub(super) const READ_BYTES: usize = (8 << 20) / SCALE;
 const FILES_PER_DIRECTORY: usize = 512;
 /// The files that a mount writes at once.
 const WRITER_COUNT: usize = 64;
@@ -36,6 +39,9 @@ struct Statistics {
     start_time_ms: u64,
     read_latencies_ms: Vec<u64>,
     read_bytes_by_second: Vec<usize>,
+    read_bytes_by_reader: BTreeMap<usize, usize>,
+    competing_call_count: usize,
+    competing_bytes: usize,
     churn_bytes: usize,
     max_replacement_ms: u64,
 }
@@ -98,7 +104,17 @@ impl Background {
         background
     }
 
-    fn get_path(&self, index: usize) -> Path {
+    pub fn count_corpus_files(&self) -> usize {
+        2 * self.reader_count
+    }
+
+    pub fn record_competing_call(&self, length_bytes: usize) {
+        let mut statistics = self.statistics.lock();
+        statistics.competing_call_count += 1;
+        statistics.competing_bytes += length_bytes;
+    }
+
+    pub fn get_path(&self, index: usize) -> Path {
         create_path(self.directories[index % self.directories.len()], index)
     }
 
@@ -158,13 +174,15 @@ impl Background {
         let mount_count = options.background_mount_count;
         let mounts = options.rank_mount_count..options.rank_mount_count + mount_count;
         for (reader, mount) in (0..self.reader_count).zip(mounts.clone().cycle()) {
-            cluster.spawn_on_client(mount, |client| self.clone().run_reader(client, reader));
+            cluster.spawn_on_client(mount, |client| {
+                run_for_requester(JOB_USER, self.clone().run_reader(client, reader))
+            });
         }
         let bytes_per_second = CHURN_BYTES_PER_SECOND * options.get_load_share();
         for mount in mounts.rev().take(2) {
             let bytes_per_second = bytes_per_second / mount_count.min(2) as f64;
             cluster.spawn_on_client(mount, |client| {
-                self.clone().run_churn(client, bytes_per_second)
+                run_for_requester(JOB_USER, self.clone().run_churn(client, bytes_per_second))
             });
         }
     }
@@ -195,6 +213,7 @@ impl Background {
                 let second = (time_ms - statistics.start_time_ms) as usize / 1000;
                 statistics.read_bytes_by_second.resize(second + 1, 0);
                 statistics.read_bytes_by_second[second] += READ_BYTES;
+                *statistics.read_bytes_by_reader.entry(reader).or_default() += READ_BYTES;
             }
             length_bytes = CORPUS_FILE_BYTES;
         }
@@ -238,14 +257,19 @@ impl Background {
         };
         let windows = statistics.read_bytes_by_second.windows(WINDOW_SECONDS);
         let churn_pace = CHURN_BYTES_PER_SECOND * options.get_load_share();
+        let min_reader_bytes = statistics.read_bytes_by_reader.values().min().unwrap_or(&0);
         format!(
             "readers: {:.1}% of their pace, {:.1}% in the worst {WINDOW_SECONDS} s, p99 {} ms, longest read {max_latency_ms} ms\n\
-             churn: {:.1}% of its pace, longest replacement {} ms",
+             churn: {:.1}% of its pace, longest replacement {} ms\n\
+             slowest reader: {:.1}% of its pace; competitor: {} calls/s, {:.1} MB/s",
             get_percent(&statistics.read_bytes_by_second),
             windows.map(get_percent).fold(f64::NAN, f64::min),
             latencies_ms[latencies_ms.len() * 99 / 100],
             100.0 * statistics.churn_bytes as f64 / (churn_pace * seconds as f64),
-            statistics.max_replacement_ms
+            statistics.max_replacement_ms,
+            100.0 * (min_reader_bytes * self.reader_count) as f64 / (reader_pace * seconds as f64),
+            statistics.competing_call_count / seconds,
+            statistics.competing_bytes as f64 / 1e6 / seconds as f64,
         )
     }
 }

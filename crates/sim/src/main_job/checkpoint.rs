@@ -9,10 +9,12 @@ use shinglefs_client::{Access, Client, File, WritePosition};
 use shinglefs_protocol::cluster::ClusterStatus;
 use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
 use shinglefs_protocol::{InodeId, Result, ShardId};
+use shinglefs_rpc::run_for_requester;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 
 use super::MainJob;
+use super::competitor::JOB_USER;
 use super::options::SCALE;
 use crate::files::{
     create_path, describe_inode, find_inode, generate_content, read_file, remove_path,
@@ -213,7 +215,7 @@ impl MainJob {
                         has_unnamed_files: options.has_unnamed_files,
                     })
                 }));
-                async { ranks.await.expect("a rank's call") }
+                run_for_requester(JOB_USER, async { ranks.await.expect("a rank's call") })
             })
         }))
     }

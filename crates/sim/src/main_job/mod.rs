@@ -5,6 +5,7 @@
 
 mod background;
 mod checkpoint;
+mod competitor;
 mod options;
 mod schedule;
 
@@ -49,6 +50,7 @@ impl MainJob {
         let timeout = Duration::from_millis(options.retransmission_ms);
         cluster.network.set_retransmission_timeout(timeout);
         background.start_tasks(&cluster, &options);
+        competitor::start_competitor(&cluster, &options, &background);
         cluster.run_for(WARM_UP_DURATION);
         Self {
             cluster,

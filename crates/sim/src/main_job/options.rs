@@ -7,6 +7,7 @@ use shinglefs_node::NodeOptions;
 use shinglefs_zone::{DeviceGeometry, TimingModel};
 use tracing::Level;
 
+use super::competitor::{COMPETITOR_MOUNT_COUNT, CompetingLoad};
 use crate::ClusterOptions;
 
 /// Divides all bulk sizes and rates.
@@ -57,6 +58,12 @@ pub struct MainJobOptions {
     /// The further mounts that share the readers and the churn. 0 disables both.
     #[arg(long = "background-mounts", default_value_t = 6)]
     pub background_mount_count: usize,
+    /// The loads of an unpaced job on four further mounts.
+    #[arg(long = "competitor", value_delimiter = ',')]
+    pub competing_loads: Vec<CompetingLoad>,
+    /// The user of that job. With 1000, the user of the main job, they have one share.
+    #[arg(long, default_value_t = 1001)]
+    pub competitor_uid: u32,
     /// Live data with its parity, in percent of the raw capacity. The corpus alone takes 6.
     #[arg(long = "fill", default_value_t = 8, value_parser = clap::value_parser!(u64).range(..=90))]
     pub fill_percent: u64,
@@ -99,7 +106,9 @@ impl MainJobOptions {
         ClusterOptions {
             node_count: self.node_count,
             data_drives_per_node: self.drives_per_node,
-            client_count: self.rank_mount_count + self.background_mount_count,
+            client_count: self.rank_mount_count
+                + self.background_mount_count
+                + COMPETITOR_MOUNT_COUNT * usize::from(!self.competing_loads.is_empty()),
             shard_count: self.shard_count,
             data_geometry: DeviceGeometry {
                 zone_count: self.zones_per_drive,

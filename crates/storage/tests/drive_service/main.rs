@@ -5,6 +5,7 @@ mod failures;
 mod health;
 mod neighbors;
 mod scheduling;
+mod sharing;
 mod zones;
 
 use std::sync::Arc;

@@ -251,7 +251,7 @@ impl ShardLeader {
         wrap: fn(M) -> Change,
     ) -> Result<Attributes> {
         let (id, change) = (request.id, wrap(request.mutation));
-        self.check_deadline(request.deadline).await?;
+        let _slot = self.admit_mutation(request.deadline).await?;
         let execution = async {
             let mut _guard = None;
             if let Some((inode, barrier)) = find_barrier(id.session, &change)

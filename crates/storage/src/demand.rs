@@ -1,0 +1,83 @@
+//! Summarizes a drive's queues by owner, for the scheduler.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::share::Requester;
+use tokio::time::Instant;
+
+use crate::scheduler::CLASS_COUNT;
+use crate::state::Job;
+
+/// Covers a batch of appends and the reads that become due at about the same time.
+const READ_DEADLINE_MARGIN: Duration = Duration::from_millis(300);
+/// Well below the mounts' request timeout of 15 s, which a low weight must not cause.
+const MAX_WEIGHTED_WAIT: Duration = Duration::from_secs(6);
+
+/// The user whose share pays for a job. `None` is the system, whose jobs run in every user's turn.
+pub(crate) type Owner = Option<Requester>;
+
+pub(crate) fn get_uid(owner: Owner) -> Option<u32> {
+    owner.map(|requester| requester.uid)
+}
+
+/// Returns the owner of a job of `class` that the current task queues.
+pub(crate) fn get_current_owner(class: IoClass) -> Owner {
+    shinglefs_rpc::get_requester().filter(|_| class <= IoClass::Read)
+}
+
+/// What one owner has queued.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Demand {
+    pub owner: Owner,
+    /// Indexed by [`IoClass`].
+    pub has_job: [bool; CLASS_COUNT],
+    /// The same, without prefetches that are not needed soon.
+    pub has_due_job: [bool; CLASS_COUNT],
+    pub has_urgent_read: bool,
+    /// Whether a job has waited for [`MAX_WEIGHTED_WAIT`].
+    pub is_overdue: bool,
+}
+
+impl Demand {
+    pub fn has_job(&self, class: IoClass) -> bool {
+        self.has_job[class as usize]
+    }
+}
+
+/// Returns the system's demand, followed by that of each user with a job.
+pub(crate) fn list_demands(queues: &[VecDeque<Job>; CLASS_COUNT], now: Instant) -> Vec<Demand> {
+    let mut demands = vec![Demand::default()];
+    for (class, queue) in queues.iter().enumerate() {
+        // The system owns all jobs of the later classes.
+        let job_count = match class <= IoClass::Read as usize {
+            true => queue.len(),
+            false => 1,
+        };
+        for job in queue.iter().take(job_count) {
+            let uid = get_uid(job.owner());
+            let index = (demands
+                .iter()
+                .position(|demand| get_uid(demand.owner) == uid))
+            .unwrap_or_else(|| {
+                demands.push(Demand::default());
+                demands.len() - 1
+            });
+            let demand = &mut demands[index];
+            (demand.owner, demand.has_job[class]) = (job.owner(), true);
+            let (queue_time, is_due) = match job {
+                Job::Read(read) => {
+                    demand.has_urgent_read |=
+                        class == IoClass::Read as usize && read.is_urgent(now);
+                    let is_due = read.deadline <= now + READ_DEADLINE_MARGIN;
+                    (read.deadline - read.slack, is_due)
+                }
+                Job::Mutation(mutation) => (mutation.queue_time, true),
+            };
+            demand.has_due_job[class] |= is_due;
+            demand.is_overdue |= now >= queue_time + MAX_WEIGHTED_WAIT;
+        }
+    }
+    demands
+}

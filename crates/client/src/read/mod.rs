@@ -6,6 +6,7 @@
 //! - A sample is laid only over extents that no truncation or hole punch has changed since.
 //! - A read whose extents and data are cached completes on its first poll and copies no data.
 
+mod backoff;
 pub(crate) mod byte_cache;
 mod consumer_pace;
 mod extent_cache;
@@ -28,6 +29,7 @@ use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::{Error, FileError, Result};
+use shinglefs_rpc::get_requester;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use consumer_pace::ConsumerPace;
@@ -185,8 +187,14 @@ impl OpenInode {
         };
         let mut readahead = self.readahead.lock();
         let mut cache = self.client.state.prefetch_cache.lock();
+        classify_file(
+            &mut readahead,
+            &cache,
+            &(0..page.size_bytes),
+            page.size_bytes,
+        );
         for range in readahead.claim_whole_file(page.size_bytes, cache.cell_bytes(), 0) {
-            self.prefetch_range(&mut cache, &page, range, page.size_bytes);
+            self.prefetch_range(&mut cache, &page, range, page.size_bytes, u64::MAX);
         }
     }
 
@@ -194,6 +202,11 @@ impl OpenInode {
     pub(crate) fn finish_reads(&mut self) {
         let size_bytes = self.extent_cache.get_mut().attributes().size_bytes;
         let mut cache = self.client.state.prefetch_cache.lock();
+        let (readahead, unread_bytes) =
+            (self.readahead.get_mut(), cache.count_unread_bytes(self.id));
+        if let Some(file_use) = readahead.judge_file(size_bytes, cache.cell_bytes(), unread_bytes) {
+            cache.backoff.record_file(readahead.uid, file_use);
+        }
         cache.remove_inode(self.id);
         if size_bytes > cache.cell_bytes() {
             cache.last_pace = self.consumer_pace.get_mut().finish_file();
@@ -336,7 +349,7 @@ impl OpenInode {
     }
 
     /// Starts the prefetches that `range` justifies, and returns its pieces in file order.
-    fn plan_read(&self, page: &Page, range: Range<u64>) -> Vec<Piece> {
+    fn plan_read(self: &Arc<Self>, page: &Page, range: Range<u64>) -> Vec<Piece> {
         let mut readahead = self.readahead.lock();
         let mut cache = self.client.state.prefetch_cache.lock();
         let find_pieces = |cache: &PrefetchCache| -> Vec<Piece> {
@@ -355,8 +368,9 @@ impl OpenInode {
             pace.record_read(length_bytes, cell_bytes);
         }
         let share_bytes = cache.get_max_window_bytes(length_bytes);
+        classify_file(&mut readahead, &cache, &range, page.size_bytes);
         for unread in readahead.claim_whole_file(page.size_bytes, cell_bytes, share_bytes) {
-            self.prefetch_range(&mut cache, page, unread, page.size_bytes);
+            self.prefetch_range(&mut cache, page, unread, page.size_bytes, u64::MAX);
         }
         if let Some((length_bytes, time)) = cache.last_slice
             && readahead.is_unread()
@@ -373,7 +387,7 @@ impl OpenInode {
     }
 
     fn fill_window(
-        &self,
+        self: &Arc<Self>,
         readahead: &mut Readahead,
         cache: &mut PrefetchCache,
         page: &Page,
@@ -391,18 +405,20 @@ impl OpenInode {
             .consumer_pace
             .lock()
             .limit_window(share_bytes, cell_bytes);
+        // Each handle holds a reference.
+        let max_unread_bytes = readahead.get_max_unread_bytes(cell_bytes, Arc::strong_count(self));
         readahead.fill_window(read, cell_bytes, window_bytes, |window| {
             let start = if has_gap {
                 window.start.min(read.start)
             } else {
                 window.start
             };
-            self.prefetch_range(cache, page, start..window.end, read.end)
+            self.prefetch_range(cache, page, start..window.end, read.end, max_unread_bytes)
         });
     }
 
     /// Keeps prefetching while the read of `range` waits, since other files may leave the budget.
-    async fn extend_window(&self, page: &Page, range: Range<u64>) -> Infallible {
+    async fn extend_window(self: &Arc<Self>, page: &Page, range: Range<u64>) -> Infallible {
         loop {
             sleep(WINDOW_UPDATE_INTERVAL).await;
             let mut readahead = self.readahead.lock();
@@ -414,15 +430,19 @@ impl OpenInode {
     /// Starts one drive read per cell, up to the end of the cell that holds the end of `range`,
     /// or of its stripe if that is decoded.
     /// Returns the offset at which it stopped. The application has requested the bytes before
-    /// `requested_end`, and needs later ones at its pace.
+    /// `requested_end`, and needs later ones at its pace. Those stop where the inode would have more than
+    /// `max_unread_bytes`: between two cells, or inside the one that is needed now.
     fn prefetch_range(
         &self,
         cache: &mut PrefetchCache,
         page: &Page,
         range: Range<u64>,
         requested_end: u64,
+        max_unread_bytes: u64,
     ) -> u64 {
         let mut position = range.start.max(page.range.start);
+        let allowance_bytes = max_unread_bytes.saturating_sub(cache.count_unread_bytes(self.id));
+        let allowed_end = position.max(requested_end).saturating_add(allowance_bytes);
         for extent in page.find_extents(position..range.end) {
             let Ok(layout) = page.get_layout(extent.stripe.segment) else {
                 return position;
@@ -430,6 +450,7 @@ impl OpenInode {
             let reader = &self.client.state.reader;
             // The sources of a decode double the memory of its stripe.
             let stripe = (position <= extent.file_offset
+                && extent.end_offset() <= allowed_end
                 && u64::from(extent.length_bytes) <= range.end.saturating_sub(requested_end))
             .then(|| reader.plan_stripe_read(extent, layout))
             .flatten()
@@ -450,6 +471,10 @@ impl OpenInode {
             while (position < range.end || stripe.is_some())
                 && let Some(cell) = clip_to_cell(extent, position)
             {
+                let is_allowed = cell.end_offset() <= allowed_end || position < requested_end;
+                let Some(cell) = cell.clip_to_range(0..allowed_end).filter(|_| is_allowed) else {
+                    return position;
+                };
                 let (source_count, first_use_offset) = match stripe {
                     Some(_) => (1, extent.file_offset),
                     None => (reader.count_decode_sources(&cell, layout), cell.file_offset),
@@ -486,6 +511,19 @@ impl OpenInode {
             .reader
             .read_extent(&piece.extent, layout, IoClass::Read)
             .await
+    }
+}
+
+/// Has no effect after the first read. `read` is that one, or the whole file at an open.
+fn classify_file(
+    readahead: &mut Readahead,
+    cache: &PrefetchCache,
+    read: &Range<u64>,
+    size_bytes: u64,
+) {
+    if readahead.is_unread() {
+        readahead.uid = get_requester().map(|requester| requester.uid);
+        readahead.classify_file(read, size_bytes, cache.backoff.is_active(readahead.uid));
     }
 }
 

@@ -26,6 +26,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::ConsumerPace;
+use super::backoff::Backoff;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
@@ -87,6 +88,9 @@ pub struct PrefetchCache {
     inodes: BTreeMap<InodeId, Slots>,
     /// The chunks that were fully read and still have a slot, oldest first.
     consumed_chunks: VecDeque<(InodeId, SlotKey)>,
+    /// The bytes that were fetched for each open inode and not read, evicted ones included.
+    unread_bytes: BTreeMap<InodeId, u64>,
+    pub backoff: Backoff,
     next_sweep_time: Instant,
     /// The bytes that were read of the last partly read file, and when it was closed.
     pub last_slice: Option<(u64, Instant)>,
@@ -103,6 +107,8 @@ impl PrefetchCache {
             decode_bytes: Arc::default(),
             inodes: BTreeMap::new(),
             consumed_chunks: VecDeque::new(),
+            unread_bytes: BTreeMap::new(),
+            backoff: Backoff::default(),
             next_sweep_time: Instant::now(),
             last_slice: None,
             last_pace: ConsumerPace::default(),
@@ -166,6 +172,7 @@ impl PrefetchCache {
                 return false;
             }
             self.used_bytes += charged_bytes;
+            *self.unread_bytes.entry(inode).or_default() += u64::from(extent.length_bytes);
             let charge = DecodeCharge::new(self.decode_bytes.clone(), decode_bytes);
             let data = Arc::new(SetOnce::new());
             let (future, output) = (fetch(extent), data.clone());
@@ -236,7 +243,9 @@ impl PrefetchCache {
         else {
             return;
         };
-        slot.unread_bytes = slot.unread_bytes.saturating_sub(piece.extent.length_bytes);
+        let length_bytes = slot.unread_bytes.min(piece.extent.length_bytes);
+        slot.unread_bytes -= length_bytes;
+        (self.unread_bytes.entry(inode)).and_modify(|total| *total -= u64::from(length_bytes));
         slot.access_time = Instant::now();
         let is_consumed = slot.unread_bytes == 0;
         if chunk.data.get().is_some_and(Result::is_err) || is_consumed && !is_shared {
@@ -246,7 +255,12 @@ impl PrefetchCache {
         }
     }
 
+    pub fn count_unread_bytes(&self, inode: InodeId) -> u64 {
+        self.unread_bytes.get(&inode).copied().unwrap_or(0)
+    }
+
     pub fn remove_inode(&mut self, inode: InodeId) {
+        self.unread_bytes.remove(&inode);
         self.consumed_chunks.retain(|(other, _)| *other != inode);
         for slot in self.inodes.remove(&inode).unwrap_or_default().values() {
             self.used_bytes -= slot.charged_bytes;

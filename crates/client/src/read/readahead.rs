@@ -2,11 +2,16 @@
 //!
 //! The state belongs to the inode, because the kernel's page cache spreads the reads of one stream
 //! over all handles. Those reads also arrive slightly out of order.
+//!
+//! Invariant: the prefetched bytes that are unread cost less than half the drive time of exact reads,
+//! plus one advance for each handle of a file that looks as if it is being loaded.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use shinglefs_protocol::MAX_DATA_COLUMN_COUNT;
+
+use super::backoff::FileUse;
 
 /// Enough for all processes of a host in one file.
 const MAX_RUN_COUNT: usize = 64;
@@ -22,6 +27,21 @@ const MIN_ASCENDING_RUN_COUNT: usize = 8;
 /// The seeks that take as long as the transfer of a cell.
 const SEEKS_PER_CELL: u64 = 4;
 pub const MAX_WINDOW_CELL_COUNT: u64 = 8 * MAX_DATA_COLUMN_COUNT as u64;
+
+/// The unread bytes that each byte of exact cost pays for. With their seeks they cost about half of it.
+const WASTE_FRACTION: f64 = 0.35;
+
+/// What the first read says about the application.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Intent {
+    /// It starts at offset 0, as streams and the loaders of tensors do.
+    #[default]
+    Load,
+    /// It starts elsewhere, and reads one slice for each handle, or else samples.
+    Slice,
+    /// It starts with a footer, as the readers of Parquet do, or its user's earlier files were wasteful.
+    Select,
+}
 
 /// A sequence of nearly adjacent reads.
 #[derive(Default)]
@@ -48,14 +68,70 @@ impl Run {
 pub struct Readahead {
     /// Most recently continued first.
     runs: VecDeque<Run>,
+    intent: Intent,
+    /// The user of the first read.
+    pub uid: Option<u32>,
+    read_bytes: u64,
+    /// The runs so far, each of which needs a seek.
+    seek_count: u64,
     has_fetched_whole_file: bool,
     /// The size of the file that was fetched whole, until a sequential read misses the cache.
     pub claimed_size_bytes: Option<u64>,
-    /// The probable length of the first run, unless it starts at offset 0.
+    /// The probable length of the first run, unless that may be a load of the whole file.
     pub expected_run_bytes: u64,
 }
 
 impl Readahead {
+    /// Call it before the first `read` is recorded.
+    pub fn classify_file(&mut self, read: &Range<u64>, size_bytes: u64, is_backing_off: bool) {
+        let length_bytes = read.end - read.start;
+        self.intent = match read.start {
+            _ if is_backing_off => Intent::Select,
+            start if start <= length_bytes => Intent::Load,
+            _ if read.end + REORDER_READ_COUNT * length_bytes >= size_bytes => Intent::Select,
+            _ => Intent::Slice,
+        };
+    }
+
+    /// Returns the drive time of exact reads, as the bytes that a drive transfers in it.
+    fn compute_exact_cost(&self, cell_bytes: u64) -> u64 {
+        self.read_bytes + (self.read_bytes + self.seek_count * cell_bytes) / SEEKS_PER_CELL
+    }
+
+    fn compute_earned_bytes(&self, cell_bytes: u64) -> u64 {
+        (WASTE_FRACTION * self.compute_exact_cost(cell_bytes) as f64) as u64
+    }
+
+    /// Returns how many prefetched bytes may be unread.
+    pub fn get_max_unread_bytes(&self, cell_bytes: u64, handle_count: usize) -> u64 {
+        let sequential_runs = self.runs.iter().filter(|run| run.is_sequential(cell_bytes));
+        let advance_bytes = match self.intent {
+            Intent::Slice if sequential_runs.count() > handle_count => 0,
+            Intent::Load | Intent::Slice => {
+                handle_count as u64 * (MAX_WINDOW_CELL_COUNT + 1) * cell_bytes
+            }
+            Intent::Select => self.expected_run_bytes,
+        };
+        advance_bytes + self.compute_earned_bytes(cell_bytes)
+    }
+
+    /// Judges a file at its close. Returns `None` if it was not read, or is too small to tell.
+    pub fn judge_file(
+        &self,
+        size_bytes: u64,
+        cell_bytes: u64,
+        unread_bytes: u64,
+    ) -> Option<FileUse> {
+        let cost_bytes = self.compute_exact_cost(cell_bytes);
+        (!self.is_unread() && size_bytes > cell_bytes / SEEKS_PER_CELL).then_some(
+            match unread_bytes {
+                _ if 3 * cost_bytes / 2 >= size_bytes => FileUse::Dense,
+                unread_bytes if unread_bytes > cost_bytes / 2 => FileUse::Wasteful,
+                _ => FileUse::Selective,
+            },
+        )
+    }
+
     /// Whether the reads look like a loader's, and have cost a fair part of the whole file's drive time.
     fn is_loading(&self, size_bytes: u64, cell_bytes: u64) -> bool {
         let runs = self.runs.iter();
@@ -76,8 +152,8 @@ impl Readahead {
         (is_shuffled || is_header_scan) && cost_bytes * WHOLE_FILE_GROWTH_FACTOR >= size_bytes
     }
 
-    /// Returns the unread ranges once, if the file fits in one cell, or if it fits in
-    /// `max_window_bytes` and is being loaded out of order.
+    /// Returns the unread ranges once, if the file fits in one cell, or if it fits in `max_window_bytes`
+    /// and is being loaded out of order. Exact reads that have cost much more justify that too.
     pub fn claim_whole_file(
         &mut self,
         size_bytes: u64,
@@ -85,10 +161,21 @@ impl Readahead {
         max_window_bytes: u64,
     ) -> Vec<Range<u64>> {
         let runs = self.runs.iter().filter(|run| run.is_sequential(cell_bytes));
-        if self.has_fetched_whole_file
-            || size_bytes > cell_bytes
-                && !(size_bytes <= max_window_bytes && self.is_loading(size_bytes, cell_bytes))
-        {
+        let is_justified = || match self.intent {
+            // Its transfer takes less than half the time of its seek.
+            _ if size_bytes <= cell_bytes / SEEKS_PER_CELL / 2 => true,
+            Intent::Load | Intent::Slice if size_bytes <= cell_bytes => true,
+            _ if size_bytes > max_window_bytes => false,
+            Intent::Load if self.is_loading(size_bytes, cell_bytes) => true,
+            // A sequential reader earns as much, and has its window.
+            _ => {
+                size_bytes
+                    <= self
+                        .compute_earned_bytes(cell_bytes)
+                        .saturating_sub(self.read_bytes)
+            }
+        };
+        if self.has_fetched_whole_file || !is_justified() {
             return Vec::new();
         }
         let mut read_ranges = Vec::from_iter(runs.map(|run| (run.start, run.end)));
@@ -119,6 +206,8 @@ impl Readahead {
             read.start.abs_diff(run.end)
                 <= REORDER_READ_COUNT * run.max_read_bytes.max(length_bytes)
         });
+        self.read_bytes += length_bytes;
+        self.seek_count += u64::from(index.is_none());
         let mut run = index
             .and_then(|index| self.runs.remove(index))
             .unwrap_or_else(|| {
@@ -155,9 +244,10 @@ impl Readahead {
         };
         let run = &self.runs[index];
         let expected_end = run.start + self.expected_run_bytes;
-        let window_bytes = if run.start == 0 {
+        let is_expected = self.runs.len() == 1 && run.end <= expected_end;
+        let window_bytes = if run.start == 0 && !(is_expected && self.intent == Intent::Select) {
             run.length_bytes() * WHOLE_FILE_GROWTH_FACTOR
-        } else if self.runs.len() == 1 && run.end <= expected_end {
+        } else if is_expected {
             expected_end - run.end
         } else if run.is_sequential(cell_bytes) {
             run.length_bytes() * RANGE_GROWTH_FACTOR

@@ -23,7 +23,7 @@ use shinglefs_protocol::Result;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::StripeAddress;
 use shinglefs_protocol::share::Requester;
-use shinglefs_segment::{SegmentReader, SegmentWriter};
+use shinglefs_segment::{NeighborReader, SegmentReader, SegmentWriter};
 use shinglefs_session::{Leases, Sessions};
 
 pub use activity::{ActivityRecorder, CompletedFlush};
@@ -52,6 +52,9 @@ use write::WritePipeline;
 
 /// The small read cache takes this fraction of `ClientConfig::read_buffer_bytes` in addition.
 const SMALL_READ_CACHE_DIVISOR: usize = 64;
+
+/// The same for the neighbors of small files, while they are being read.
+const NEIGHBOR_CACHE_DIVISOR: usize = 16;
 
 /// The memory budgets of a mount.
 #[derive(Clone, Copy, Debug)]
@@ -99,6 +102,7 @@ struct ClientState {
     sessions: Sessions,
     pipeline: WritePipeline,
     reader: SegmentReader,
+    neighbor_reader: NeighborReader,
     prefetch_cache: Mutex<PrefetchCache>,
     /// Recent small reads of files that are open for writing, which bypass the kernel's page cache. A
     /// database repeats them after each change by another process. The key is a stripe, an offset and
@@ -121,6 +125,10 @@ impl Client {
             config,
             activity: ActivityRecorder::new(cluster.clone(), writer.waits().clone()),
             pipeline: WritePipeline::new(writer, sessions.clone(), config.write_buffer_bytes),
+            neighbor_reader: NeighborReader::new(
+                reader.clone(),
+                config.read_buffer_bytes / NEIGHBOR_CACHE_DIVISOR,
+            ),
             reader,
             prefetch_cache: Mutex::new(PrefetchCache::new(
                 config.read_buffer_bytes as u64,

@@ -12,6 +12,7 @@ mod drive_delays;
 mod grants;
 mod hedge_budget;
 mod link_window;
+mod neighbors;
 mod reader;
 mod stripe_read;
 mod suspects;
@@ -19,6 +20,7 @@ mod writer;
 mod written;
 
 pub use grants::Reservation;
+pub use neighbors::NeighborReader;
 pub use reader::SegmentReader;
 pub use shinglefs_session::{WaitGuard, WaitLog};
 pub use stripe_read::StripeRead;

@@ -462,10 +462,21 @@ impl OpenInode {
             });
             let fetch = |extent: Extent, slack| {
                 let (reader, layout, stripe) = (reader.clone(), layout.clone(), stripe.clone());
+                let neighbor_reader = Some(&self.client.state.neighbor_reader)
+                    .filter(|neighbors| {
+                        neighbors.is_small_file(page.size_bytes) && stripe.is_none()
+                    })
+                    .cloned();
                 async move {
-                    reader
-                        .prefetch_extent(&extent, &layout, slack, stripe.as_ref())
-                        .await
+                    match neighbor_reader {
+                        // Boxed, so that the future of other prefetches stays small.
+                        Some(reader) => Box::pin(reader.read_extent(&extent, &layout)).await,
+                        None => {
+                            reader
+                                .prefetch_extent(&extent, &layout, slack, stripe.as_ref())
+                                .await
+                        }
+                    }
                 }
             };
             while (position < range.end || stripe.is_some())

@@ -1,6 +1,7 @@
 //! Restores on timed drives: 1/16 of the deployment, with sizes divided by 256.
 
 mod selective_reads;
+mod small_files;
 
 use std::ops::Range;
 use std::time::Duration;

@@ -65,7 +65,11 @@ pub(crate) fn list_demands(queues: &[VecDeque<Job>; CLASS_COUNT], now: Instant) 
                 demands.len() - 1
             });
             let demand = &mut demands[index];
-            (demand.owner, demand.has_job[class]) = (job.owner(), true);
+            // A user's mounts can name different weights.
+            demand.owner = std::cmp::max_by_key(demand.owner, job.owner(), |owner| {
+                owner.map(|user| user.weight)
+            });
+            demand.has_job[class] = true;
             let (queue_time, is_due) = match job {
                 Job::Read(read) => {
                     demand.has_urgent_read |=

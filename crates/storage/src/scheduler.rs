@@ -156,30 +156,25 @@ impl Scheduler {
     }
 
     fn choose_burst(&mut self, demands: &[Demand], now: Instant) -> Option<Turn> {
-        let find_turn = |class, is_eligible: &dyn Fn(&Demand) -> bool| {
-            let candidates =
-                (demands.iter()).filter(|demand| demand.has_job(class) && is_eligible(demand));
-            let demand = *self.users.find_next(candidates)?;
+        let list_demands = |class| demands.iter().filter(move |demand| demand.has_job(class));
+        let create_turn = |class, demand: Option<&Demand>| {
             Some(Turn {
                 class,
-                demand,
+                demand: *demand?,
                 is_burst: true,
             })
         };
         let is_writing =
             |demand: &Demand| demand.has_job(IoClass::Bulk) || demand.has_job(IoClass::Write);
-        let burst = find_turn(IoClass::Bulk, &|demand| {
-            self.allows_burst(demand.owner, BurstKind::BulkWrites, now)
-        })
-        .or_else(|| {
-            find_turn(IoClass::Read, &|demand| {
-                demand.has_urgent_read
-                    && !is_writing(demand)
-                    && !is_writing(&demands[0])
-                    && self.allows_burst(demand.owner, BurstKind::UrgentReads, now)
-            })
+        let readers = list_demands(IoClass::Read).filter(|demand| {
+            demand.has_urgent_read && !is_writing(demand) && !is_writing(&demands[0])
         });
-        match find_turn(IoClass::SmallWrite, &|_| true) {
+        let writer =
+            (self.users).find_burst(list_demands(IoClass::Bulk), BurstKind::BulkWrites, now);
+        let reader = (self.users).find_burst(readers, BurstKind::UrgentReads, now);
+        let burst = create_turn(IoClass::Bulk, writer).or(create_turn(IoClass::Read, reader));
+        let small_writer = self.users.find_next(list_demands(IoClass::SmallWrite));
+        match create_turn(IoClass::SmallWrite, small_writer) {
             Some(small_write) if now >= self.small_write_time + SMALL_WRITE_INTERVAL => {
                 burst.and(Some(small_write))
             }

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - An idle user saves no credit, and a user who was alone or in a burst owes at most [`MAX_LEAD`].
 //! - A user with an overdue job gets as much time as any other, so a low weight causes no timeout.
-//! - All users' bursts together take no more time than one user's may.
+//! - All users' bursts together delay the others no longer than one user's may.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,9 +32,8 @@ pub(crate) enum BurstKind {
 /// Indexed by [`BurstKind`].
 type BurstBudgets = [TimeBudget; 2];
 
-fn create_burst_budgets(now: Instant) -> BurstBudgets {
-    let fill_time = MAX_BURST_TIME.mul_f64(1.0 / BURST_RATE - 1.0);
-    [TimeBudget::new(BURST_RATE, fill_time, now); 2]
+fn create_burst_budgets(rate: f64, now: Instant) -> BurstBudgets {
+    [TimeBudget::new(rate, MAX_BURST_TIME.mul_f64(1.0 / rate - 1.0), now); 2]
 }
 
 fn get_weight(owner: Owner) -> f64 {
@@ -56,7 +55,8 @@ pub(crate) struct UserShares {
     virtual_time: f64,
     /// Of the users that were queued at the last choice.
     max_weight: f64,
-    /// Charged only for the batches that a burst has put first.
+    /// Charged only for the batches that a burst has put first. They return twice as fast as a user's, so
+    /// no single user keeps them empty.
     burst_budgets: BurstBudgets,
 }
 
@@ -66,7 +66,7 @@ impl UserShares {
             accounts: BTreeMap::new(),
             virtual_time: 0.0,
             max_weight: 1.0,
-            burst_budgets: create_burst_budgets(now),
+            burst_budgets: create_burst_budgets(2.0 * BURST_RATE, now),
         }
     }
 
@@ -75,6 +75,21 @@ impl UserShares {
         is_available(&self.burst_budgets)
             && (self.accounts.get(&get_uid(owner)))
                 .is_none_or(|account| is_available(&account.burst_budgets))
+    }
+
+    /// Returns the one of `demands` that has the most of its allowance left, if that allows a burst.
+    pub fn find_burst<'a>(
+        &self,
+        demands: impl Iterator<Item = &'a Demand>,
+        kind: BurstKind,
+        now: Instant,
+    ) -> Option<&'a Demand> {
+        let get_ready_time = |demand: &&Demand| {
+            let account = self.accounts.get(&get_uid(demand.owner))?;
+            Some(account.burst_budgets[kind as usize].get_ready_time())
+        };
+        (demands.min_by_key(get_ready_time))
+            .filter(|demand| self.allows_burst(demand.owner, kind, now))
     }
 
     fn get_start_tag(&self, demand: &Demand) -> f64 {
@@ -118,7 +133,7 @@ impl UserShares {
         let account = (self.accounts.entry(get_uid(demand.owner))).or_insert_with(|| Account {
             start_tag,
             overdue_start_tag: 0.0,
-            burst_budgets: create_burst_budgets(start),
+            burst_budgets: create_burst_budgets(BURST_RATE, start),
             service_time: start,
         });
         // The minimum makes the users take turns on a drive whose commands take no time.

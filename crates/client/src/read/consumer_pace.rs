@@ -15,6 +15,8 @@ use super::readahead::MAX_WINDOW_CELL_COUNT;
 const HISTORY_CELL_COUNT: f64 = 2.0;
 /// The time in which a thread copies a cell. It orders the prefetches of fast readers by distance.
 const MIN_CELL_SECONDS: f64 = 0.004;
+/// An application that spends this time on a cell, about 500 MB/s, is not merely copying it.
+const MIN_PACED_CELL_SECONDS: f64 = 0.016;
 const MIN_WINDOW_CELL_COUNT: u64 = 2;
 /// A longer gap between two reads is a pause, and says nothing about the pace.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
@@ -49,6 +51,11 @@ impl ConsumerPace {
         self.seconds_per_byte = self
             .seconds_per_byte
             .max(MIN_CELL_SECONDS / cell_bytes as f64);
+    }
+
+    /// Whether the application has recently paused between its reads.
+    pub fn is_paced(&self, cell_bytes: u64) -> bool {
+        self.seconds_per_byte * cell_bytes as f64 >= MIN_PACED_CELL_SECONDS
     }
 
     /// Returns the bytes that the application consumes in `MAX_READ_SLACK`, within `share_bytes`.

@@ -12,6 +12,7 @@ mod consumer_pace;
 mod extent_cache;
 mod fingerprint;
 mod growth;
+mod paced_users;
 mod prefetch_cache;
 mod readahead;
 mod snapshot;
@@ -29,7 +30,7 @@ use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::{Error, FileError, Result};
-use shinglefs_rpc::get_requester;
+use shinglefs_rpc::{get_requester, run_for_requester};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use consumer_pace::ConsumerPace;
@@ -277,8 +278,13 @@ impl OpenInode {
             let read_end = range.end.min(page.size_bytes.max(pending_end));
             let page_end = read_end.min(page.range.end);
             if position < page_end {
-                self.read_page_cached(&page, position..page_end, &mut buffers)
-                    .await?;
+                let requester = get_requester().map(|requester| {
+                    let cache = self.client.state.prefetch_cache.lock();
+                    cache.paced_users.adjust_weight(requester)
+                });
+                let read =
+                    std::pin::pin!(self.read_page_cached(&page, position..page_end, &mut buffers));
+                run_for_requester(requester, read).await?;
                 position = page_end;
             }
             if position >= read_end {
@@ -366,6 +372,13 @@ impl OpenInode {
                 *pace = std::mem::take(&mut cache.last_pace);
             }
             pace.record_read(length_bytes, cell_bytes);
+            if let Some(requester) = get_requester() {
+                (cache.paced_users).record_read(
+                    requester.uid,
+                    length_bytes,
+                    pace.is_paced(cell_bytes),
+                );
+            }
         }
         let share_bytes = cache.get_max_window_bytes(length_bytes);
         classify_file(&mut readahead, &cache, &range, page.size_bytes);

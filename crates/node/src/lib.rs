@@ -29,13 +29,16 @@ use shinglefs_protocol::{Address, Error};
 use shinglefs_recovery::{DEFAULT_COPY_PERIOD, RecoveryService};
 use shinglefs_replication::{CommitMarks, NodeRecord, ReplicaHost, ReplicationConfig};
 use shinglefs_rpc::{Network, Router, RpcClient, RpcServer};
-use shinglefs_storage::{DriveConfig, StorageService};
+use shinglefs_storage::{DriveConfig, StorageService, register_copy_route};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use confirmation::{CONFIRMATION_LEASE, SaveNodeRecord};
 use confirmation::{Confirmation, RecordExchange};
 pub use drives::NodeDrive;
+
+/// For the fetch of hot blocks from another node. It covers their slack and a busy drive.
+const COPY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -187,6 +190,16 @@ impl Node {
         let mut router = Router::new();
         let drives = Arc::new(drives);
         storage.register_routes(&mut router);
+        let client = cluster.client().clone();
+        register_copy_route(&mut router, options.drive.read_cache, move |request| {
+            let (client, drive) = (client.clone(), request.location.drive);
+            async move {
+                Ok(client
+                    .call_drive(drive, &request, Vec::new(), COPY_TIMEOUT)
+                    .await?
+                    .1)
+            }
+        });
         admin::register_emulator_routes(drives.clone(), &mut router);
         let has_map = Arc::new(AtomicBool::new(false));
         router.add_precondition({

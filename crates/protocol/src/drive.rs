@@ -134,6 +134,22 @@ pub struct ReadBlocks {
     pub slack: Duration,
 }
 
+/// Like [`ReadBlocks`], unless many mounts are reading these blocks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadOrRedirect(pub ReadBlocks);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadOutcome {
+    /// They are the payload.
+    Blocks,
+    /// The caller should send [`ReadCopiedBlocks`] to another node.
+    Redirect,
+}
+
+/// Like [`ReadBlocks`], for any node. It fetches the blocks from their drive's node, and caches them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCopiedBlocks(pub ReadBlocks);
+
 /// Bounds the time for which later reads can overtake a queued one.
 pub const MAX_READ_SLACK: Duration = Duration::from_secs(4);
 /// A read with less slack is urgent. That covers the whole window of a restore.
@@ -157,6 +173,8 @@ define_requests! {
     204: ResetZone => (), Node, Control;
     224: ResetFreedZone => (), Node, Control;
     205: ReadBlocks => (), Client, Bulk;
+    241: ReadOrRedirect => ReadOutcome, Client, Bulk;
+    242: ReadCopiedBlocks => (), Client, Bulk;
     206: GetDriveSpeed => f64, Client, Control;
 }
 

@@ -60,7 +60,7 @@ impl DriveCaller {
         let permit = (self.downlink.admit_transfer(length_bytes, length_bytes)).await;
         let (drive, start_time) = (request.location.drive, Instant::now());
         let deadline = start_time + request.slack;
-        let call = |timeout| self.cluster.call_drive(drive, request, Vec::new(), timeout);
+        let call = |timeout| self.call_drive_or_copy(request, timeout);
         let has_timed_out = self.delays.lock().has_timed_out(drive);
         let is_available = self.estimate_delay(drive) != Delay::Unavailable;
         let result = tokio::select! {
@@ -82,7 +82,7 @@ impl DriveCaller {
             }
             _ => {}
         }
-        result.map(|(_, payload)| payload)
+        result
     }
 
     pub(crate) fn record_reply(&self, drive: DriveId) {

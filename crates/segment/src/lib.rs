@@ -7,6 +7,7 @@
 
 mod append;
 mod burst;
+mod copied_blocks;
 mod drive_caller;
 mod drive_delays;
 mod grants;

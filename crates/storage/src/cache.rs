@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
+use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::{Result, ZoneId};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 256 << 20;
@@ -31,12 +32,16 @@ fn get_current_uid() -> Option<u32> {
     Some(shinglefs_rpc::get_requester()?.uid)
 }
 
-/// Identifies one generation of one zone.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ContentId {
-    pub owner: u32,
-    pub zone: ZoneId,
-    pub generation: u32,
+pub(crate) enum ContentId {
+    /// One generation of one zone of this node.
+    Zone {
+        owner: u32,
+        zone: ZoneId,
+        generation: u32,
+    },
+    /// A column whose node has redirected its readers.
+    Copy(ColumnLocation),
 }
 
 /// The content and the offset in bytes.
@@ -176,7 +181,7 @@ impl ReadCache {
         }
     }
 
-    /// Returns a new value for [`ContentId::owner`].
+    /// Returns a new value for the `owner` of a [`ContentId::Zone`].
     pub(crate) fn register_owner(&self) -> u32 {
         let mut entries = self.entries.lock();
         entries.next_owner += 1;
@@ -252,7 +257,7 @@ impl fmt::Debug for ReadCache {
 mod tests {
     use super::*;
 
-    const CONTENT: ContentId = ContentId {
+    const CONTENT: ContentId = ContentId::Zone {
         owner: 1,
         zone: ZoneId(1),
         generation: 1,

@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::append::{OpenZone, Position, create_refusal, wait_until_durable};
 use crate::cache::{ContentId, PendingRead};
 use crate::demand::get_current_owner;
+use crate::hot_blocks::ReadCounter;
 use crate::neighbors::split_range;
 use crate::state::{
     BLOCK_BYTES, DriveState, Mutation, ReadJob, Reply, SharedDrive, get_block_offset,
@@ -65,12 +66,23 @@ impl Default for DriveConfig {
     }
 }
 
+/// Returns the bytes of `request`.
+pub(crate) fn check_read_length(request: &ReadBlocks) -> Result<u64> {
+    match u64::from(request.block_count) * BLOCK_BYTES {
+        length_bytes @ ..=MAX_READ_BYTES => Ok(length_bytes),
+        length_bytes => Err(Error::InvalidRequest {
+            reason: format!("a read of {length_bytes} bytes exceeds {MAX_READ_BYTES} bytes"),
+        }),
+    }
+}
+
 /// Serves one data drive until it is dropped.
 pub struct DriveService {
     device: Arc<dyn ZonedDevice>,
     shared: Arc<SharedDrive>,
     cache: ReadCache,
     cache_owner: u32,
+    read_counter: ReadCounter,
     start_id: u64,
     _worker: AbortOnDropHandle<()>,
 }
@@ -103,6 +115,7 @@ impl DriveService {
             shared,
             cache_owner: config.read_cache.register_owner(),
             cache: config.read_cache,
+            read_counter: ReadCounter::default(),
             start_id: config.start_id,
             _worker: AbortOnDropHandle::new(tokio::spawn(worker.run())),
         }))
@@ -385,13 +398,25 @@ impl DriveService {
         })
     }
 
+    /// Counts `request`, and returns whether its caller should read a copy of the blocks instead.
+    pub(crate) fn should_redirect(&self, request: &ReadBlocks) -> bool {
+        let is_durable = || {
+            let state = self.lock_state(request.location.drive).ok()?;
+            state.zones.check_binding(request.location).ok()?;
+            let end_block = request.first_block.checked_add(request.block_count)?;
+            let open_zone = state.open_zones.get(&request.location.zone);
+            Some(
+                open_zone
+                    .is_none_or(|zone| end_block <= zone.progress.borrow().durable_block_count),
+            )
+        };
+        self.read_counter
+            .record_read(request, self.geometry().zone_size_bytes)
+            && is_durable() == Some(true)
+    }
+
     pub(crate) async fn read_pieces(&self, request: ReadBlocks) -> Result<Vec<Bytes>> {
-        let length_bytes = u64::from(request.block_count) * BLOCK_BYTES;
-        if length_bytes > MAX_READ_BYTES {
-            return Err(Error::InvalidRequest {
-                reason: format!("a read of {length_bytes} bytes exceeds {MAX_READ_BYTES} bytes"),
-            });
-        }
+        let length_bytes = check_read_length(&request)?;
         let range = self.check_block_range(request.first_block, length_bytes)?;
         let is_cacheable = request.class == IoClass::Read;
         let deadline = Instant::now() + request.slack.min(MAX_READ_SLACK);
@@ -419,7 +444,7 @@ impl DriveService {
             let mut state = self.lock_state(location.drive)?;
             let generation = state.zones.check_binding(location)?.generation;
             state.admit_job(class, get_current_owner(class))?;
-            let content = ContentId {
+            let content = ContentId::Zone {
                 owner: self.cache_owner,
                 zone,
                 generation,

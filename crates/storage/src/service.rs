@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use shinglefs_protocol::drive::{
     AllocationClass, AppendBlocks, BindNodeZone, BindZone, ColumnLocation, DriveReport, FenceZone,
-    FinishZone, GetDriveSpeed, ReadBlocks, ResetFreedZone, ResetZone,
+    FinishZone, GetDriveSpeed, ReadBlocks, ReadOrRedirect, ReadOutcome, ResetFreedZone, ResetZone,
 };
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::share::{DriveShares, GetDriveShares};
@@ -178,6 +178,16 @@ impl StorageService {
                 let report_gap = || notices.send_notice();
                 (drive?.append_reporting_gap(request, payload, report_gap)).await?;
                 Ok(((), Vec::new()))
+            }
+        });
+        let service = self.clone();
+        router.add_with_payload(move |ReadOrRedirect(request), _| {
+            let drive = service.get_drive(request.location.drive);
+            async move {
+                Ok(match drive? {
+                    drive if drive.should_redirect(&request) => (ReadOutcome::Redirect, Vec::new()),
+                    drive => (ReadOutcome::Blocks, drive.read_pieces(request).await?),
+                })
             }
         });
         let service = self.clone();

@@ -1,5 +1,6 @@
 //! Restores on timed drives: 1/16 of the deployment, with sizes divided by 256.
 
+mod hot_files;
 mod selective_reads;
 mod small_files;
 
@@ -30,7 +31,11 @@ const READ_BYTES: usize = (1 << 20) / SCALE;
 type Slice = (usize, Range<usize>);
 
 pub fn start_cluster(seed: u64) -> Cluster {
-    let options = ClusterOptions {
+    Cluster::start(seed, create_options())
+}
+
+fn create_options() -> ClusterOptions {
+    ClusterOptions {
         node_count: NODE_COUNT,
         data_drives_per_node: 6,
         client_count: MOUNT_COUNT,
@@ -50,8 +55,7 @@ pub fn start_cluster(seed: u64) -> Cluster {
             read_buffer_bytes: (3072 << 20) / SCALE,
         },
         ..ClusterOptions::default()
-    };
-    Cluster::start(seed, options)
+    }
 }
 
 /// Writes the files `names` at once, and in equal parts from all mounts.

@@ -19,6 +19,7 @@ mod pool;
 mod reservations;
 mod segment_set;
 mod task;
+mod user_turns;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,7 @@ use rand_chacha::ChaCha8Rng;
 use shinglefs_protocol::cluster::{AllocationReport, ClusterMap, ClusterUsage};
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe, ReserveSpace};
 use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream};
+use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::{DriveId, Error, Result, SegmentId, SessionId};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -114,11 +116,16 @@ impl Allocator {
         std::mem::take(&mut self.context.tasks)
     }
 
-    pub fn request_stripe(&mut self, mut request: GrantStripe, reply: Reply<GrantedStripe>) {
+    pub fn request_stripe(
+        &mut self,
+        mut request: GrantStripe,
+        requester: Option<Requester>,
+        reply: Reply<GrantedStripe>,
+    ) {
         self.record_events(request.stream, std::mem::take(&mut request.events));
         let stripe = (self.pools.values()).find_map(|pool| pool.segments.find_grant(request.id));
         self.change_pool(request.stream, |pool, context| {
-            pool.add_waiter(request, stripe, reply, context);
+            pool.add_waiter(request, requester, stripe, reply, context);
         });
     }
 

@@ -1,4 +1,4 @@
-//! Serves the requests of one stream in arrival order, and opens segments as their backlog requires.
+//! Serves the requests of one stream by user and in arrival order, and opens segments as their backlog requires.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -9,6 +9,7 @@ use shinglefs_protocol::grant::{
     GrantEvent, GrantId, GrantStripe, GrantedStripe, Lag, ReserveSpace,
 };
 use shinglefs_protocol::segment::Stream;
+use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::{
     BLOCK_PAYLOAD_BYTES, Error, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result,
 };
@@ -19,6 +20,7 @@ use crate::pacing::compute_delay;
 use crate::placement::{PlacementRequest, Purpose};
 use crate::reservations::Reservations;
 use crate::segment_set::{SegmentSet, compute_backlog_cell_count};
+use crate::user_turns::{MAX_TURN_WAIT, UserTurns};
 use crate::{Context, Reply, ShardTables};
 
 /// A request is answered within this time, which is below the timeout after which its sender resends it.
@@ -58,6 +60,7 @@ impl RetiredIds {
 
 struct Waiter {
     request: GrantStripe,
+    requester: Option<Requester>,
     arrival_time: Instant,
     has_lacked_space: bool,
     reply: Reply<GrantedStripe>,
@@ -77,6 +80,11 @@ impl Waiter {
     fn is_hedge(&self) -> bool {
         self.request.lag.is_some()
     }
+
+    /// Returns the user in whose turn it is served, or `None` if it is served in any.
+    fn find_turn_user(&self, now: Instant) -> Option<Requester> {
+        (self.requester).filter(|_| !self.is_hedge() && self.get_wait_duration(now) < MAX_TURN_WAIT)
+    }
 }
 
 pub(crate) struct Pool {
@@ -86,6 +94,7 @@ pub(crate) struct Pool {
     retired_ids: RetiredIds,
     /// The longest wait first.
     waiters: VecDeque<Waiter>,
+    turns: UserTurns,
     /// Why no segment can be opened for requests that have none.
     refusal: Option<String>,
     /// Whether no healthy segment has space or can be opened.
@@ -102,6 +111,7 @@ impl Pool {
             reservations: Reservations::default(),
             retired_ids: RetiredIds::default(),
             waiters: VecDeque::new(),
+            turns: UserTurns::default(),
             refusal: None,
             lacks_healthy_segment: false,
             has_lender: false,
@@ -116,6 +126,7 @@ impl Pool {
     pub fn add_waiter(
         &mut self,
         request: GrantStripe,
+        requester: Option<Requester>,
         granted_stripe: Option<GrantedStripe>,
         reply: Reply<GrantedStripe>,
         context: &mut Context,
@@ -144,6 +155,7 @@ impl Pool {
             index,
             Waiter {
                 request,
+                requester,
                 arrival_time: now,
                 has_lacked_space: false,
                 reply,
@@ -410,11 +422,21 @@ impl Pool {
     /// Returns whether it granted a stripe.
     fn answer_waiters(&mut self, worst: Condition, context: &mut Context) -> bool {
         let (mut has_granted, mut may_grant) = (false, true);
-        let mut index = 0;
+        let (mut index, now) = (0, context.now);
+        let admitted = self
+            .waiters
+            .iter()
+            .filter(|waiter| waiter.is_admitted(context));
+        let turn_uid = (self.turns).choose_uid(
+            admitted.filter_map(|waiter| waiter.find_turn_user(now)),
+            now,
+        );
         while let Some(waiter) = self.waiters.get(index) {
+            let has_turn =
+                (waiter.find_turn_user(now)).is_none_or(|user| Some(user.uid) == turn_uid);
             let mut stripe = None;
             let is_admitted = waiter.is_admitted(context);
-            if may_grant && is_admitted {
+            if may_grant && is_admitted && has_turn {
                 // A second copy on an impaired segment would be no faster than the first.
                 let own_worst = if waiter.is_hedge() {
                     Condition::Healthy
@@ -432,6 +454,10 @@ impl Pool {
             if let Some(stripe) = &stripe {
                 (self.reservations)
                     .consume_bytes(waiter.request.reservation, stripe.capacity_bytes() as u64);
+                if let Some(requester) = waiter.requester {
+                    self.turns
+                        .record_grant(requester, stripe.capacity_bytes(), now);
+                }
             }
             has_granted |= stripe.is_some();
             let Some(result) = stripe

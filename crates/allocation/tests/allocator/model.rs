@@ -249,7 +249,7 @@ impl Model {
 
     pub fn send_request(&mut self, request: GrantStripe) -> Pending {
         let (reply, receiver) = oneshot::channel();
-        self.allocator.request_stripe(request, reply);
+        self.allocator.request_stripe(request, None, reply);
         self.run_tasks();
         receiver
     }

@@ -95,8 +95,9 @@ impl ShardLeader {
         self: Arc<Self>,
         request: GrantStripe,
     ) -> Result<GrantedStripe> {
-        self.queue_request(request.session, |allocator, reply| {
-            allocator.request_stripe(request, reply)
+        let requester = shinglefs_rpc::get_requester();
+        self.queue_request(request.session, move |allocator, reply| {
+            allocator.request_stripe(request, requester, reply)
         })
         .await
     }

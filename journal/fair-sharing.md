@@ -1,0 +1,45 @@
+# Sharing drives and shards among users
+
+## Problem
+
+Another user's 256 random-read threads slowed a job's samples 12-fold. A drive served all reads by deadline, so each user got time in proportion to its queued requests.
+
+## Decisions
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| How a drive learns the user | A field of the RPC header, and a task-local value on both sides. It also reaches shards, and passes relays | A field of each request: 24 constructors for the drives alone |
+| How it learns the weight | The mount sends it. A mount is trusted with all files anyway | The map on each node, which the drive service does not have |
+| Users or classes first | Users. The class scheduler then sees one user's jobs and the system's, so one user gets what it got before | Classes first: a writer would take 75% beside a reader |
+| Bursts | An allowance for each user, and one for all | One for all: a sustained writer keeps it empty. Only one for each: seven users could starve a reader |
+| Limits | In the mount, before a call starts. The map leader divides them | At the drive: a request that waits 15 s is a fault, which starts decodes and ends in `EIO` |
+| Shards | 1,024 slots for mutations, before the check of their deadline | In the queue of proposals, whose order the leases rely on |
+
+Two inversions needed care. A read must not wait for the same blocks in another user's queue, and an append must not wait for the turns of the user before it in its zone.
+
+## Figures
+
+One drive in virtual time (`crates/storage/tests/drive_service/sharing.rs`): the longest sample beside 40 threads takes 546 ms if they have its user id, and 48 ms otherwise.
+
+`shinglefs-sim main-job --checkpoints 3 --interval 10 --competitor LOADS`, seed 0, with equal shares only. `--competitor-uid 1000` gives both jobs one share, which is the old behavior.
+
+| Competitor | Shares | Checkpoints, ms | Readers' pace | Slowest reader | Competitor's calls/s |
+|---|---|---|---|---|---|
+| None | | 605, 595, 571 | 100% | 99.8% | |
+| `samples` | One | 629, 602, 558 | 99.4% | 94.0% | 2,216 |
+| `samples` | Equal | 787, 620, 601 | 84.6% | 48.5% | 2,377 |
+| `streams,writes` | One | 2,255, 2,080, 1,982 | 37.1% | 25.0% | 148 |
+| `streams,writes` | Equal | 2,085, 1,988, 1,813 | 76.6% | 43.4% | 121 |
+
+## Wrong guesses
+
+- **Equal shares would protect a paced job.** Beside samples they harm it. The job needs 35% of all drive time, but the probable cause is that it needs over half of the drives that hold most
+  of the corpus. Deadlines had given it that. So a mount now multiplies the weight of a paced user's reads by 8. **That is not measured yet.**
+- **The drives' shares would protect a checkpoint.** Both users write to the same open segments, and a zone takes appends in the order of their grants. So the allocator
+  now grants by user. **That is not measured yet either.**
+- **One virtual start tag would do for a user that is overdue.** A burst had moved it far ahead, and a read at weight 1 waited 12.8 s. The overdue tag now has its own sequence.
+- **The user with the least service should get the burst.** A sustained writer's allowance returned while another user's burst ran, and it then interrupted that. The user with the most allowance left now goes first.
+
+## Not built
+
+A shard answers lookups on the task of their connection, so no queue exists in which users could be ordered.

@@ -1,0 +1,20 @@
+# One file on all mounts
+
+## Problem
+
+1,504 mounts took 5.4 s or more to read one file of 234 MB. The drives are not the limit: with `bench job-start`, four mounts read 294 MB from the drives together, and 286 MB
+when they started 1 s apart. But the file lies in one segment, and the links of its eight nodes need 3.5 s for 351 GB.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Mounts serve each other | They accept no connections, and a compute node's link belongs to its job |
+| The mount decides by the file's size | It cannot know that others are reading. Every cold read would take a second hop |
+| The node redirects when its link is busy | It does not know the link's rate, and would react only after the queue has formed |
+| **The node counts the readers of each range** | Chosen. The 17th reader of a cell in 250 ms is redirected |
+
+Each mount derives the same 16 nodes from the range's address, and takes one at random. By arithmetic, the busiest of 80 nodes then has about 11 of the 448 copies, and sends for 0.7 s.
+With 8 copies it would be about 0.9 s. **No run has measured this yet**; `restore/hot_files.rs` in the simulator's tests is meant to.
+
+A reader verifies each block, so a wrong copy costs a decode and nothing more.

@@ -1,5 +1,5 @@
-"""Shard 2 has no leader, so a tenant's writes wait for its quota. They exceed the memory for stalled
-writes, and wait in temporary files. Writes outside that quota that stall briefly must still end.
+"""Shard 2 has no leader, so a tenant's writes wait for its quota. They exceed the memory for
+stalled writes, and wait in temporary files. Brief stalls outside that quota must still end.
 """
 
 import os

@@ -31,4 +31,12 @@ Six runs of release builds of 0bc44eeb and a30e630a, on 32 idle cores: 12 nodes 
 | `export`, after the copy and so perhaps from caches | 13,600 and 14,300 |
 | `import` | 5,700 to 6,900 |
 
+## K414
+
+The guesses were a hang of the mount, or the fallback. It was the fallback: a batch named its directory and files by `st_ino`, which equals the inode id only on shard 0.
+The mount refused it, and 20,000 links in one directory then took one commit each. Two of three destinations are on another shard, and `tree remove` had the same bug.
+It hid because the fallback is silent and correct, and because the kernel caches the id itself after a lookup, so that batches of subdirectories often worked. The test now watches for the fallback's inotify events.
+
+## Limits
+
 Security modules see no `unlink` or `link` for a batch. The manual says so.

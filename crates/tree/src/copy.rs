@@ -151,7 +151,7 @@ impl Copier {
                 Some(status.map(|status| {
                     (
                         entry.name.clone(),
-                        EntryChange::Link(InodeId(status.st_ino)),
+                        EntryChange::Link(InodeId::from_number(status.st_ino)),
                     )
                 }))
             });

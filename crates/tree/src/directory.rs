@@ -48,7 +48,7 @@ pub fn get_descriptor_path(descriptor: impl AsFd) -> PathBuf {
 pub fn describe_entry(name: Bytes, status: &Stat) -> ListedEntry {
     ListedEntry {
         name,
-        inode: InodeId(status.st_ino),
+        inode: InodeId::from_number(status.st_ino),
         kind: match FileType::from_raw_mode(status.st_mode) {
             FileType::Directory => FileKind::Directory,
             FileType::Symlink => FileKind::Symlink,
@@ -68,12 +68,13 @@ impl Directory {
     fn open_at(base: impl AsFd, name: &Path, flags: OFlags, path: PathBuf) -> io::Result<Self> {
         let flags = flags | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let descriptor = rustix::fs::openat(base, name, flags, Mode::empty())?;
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let status = rustix::fs::statx(&descriptor, "", flags, StatxFlags::INO)?;
+        // The number that the kernel has cached from a lookup differs from `st_ino`.
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+        let status = rustix::fs::statx(&descriptor, "", flags, StatxFlags::BASIC_STATS)?;
         Ok(Self {
             descriptor,
             path,
-            inode: InodeId(status.stx_ino),
+            inode: InodeId::from_number(status.stx_ino),
             device: rustix::fs::makedev(status.stx_dev_major, status.stx_dev_minor),
             is_mount_root: status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT),
         })

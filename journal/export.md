@@ -23,4 +23,4 @@ Removals are GNU's `dumpdir` records, which list what a directory keeps. GNU tar
 ## Found by review
 
 - A file that a rename replaced between its listing and its turn was left out without a warning. Its path is now looked up again.
-- A write between the listings of two links put the new version into the manifest, and only a link into the archive. Differing versions now export the content. No test has this case.
+- A write between the listings of two links put the new version into the manifest, and only a link into the archive. Differing versions now export the content. Its test pauses the walk by sending the previous manifest through a pipe.

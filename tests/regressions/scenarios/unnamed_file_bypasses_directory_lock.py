@@ -86,11 +86,24 @@ def check_refusals(directory):
     assert not os.path.exists(f"{directory}/name")
 
 
+def check_links_without_exdev(cluster, directory: str) -> None:
+    """`link` would fail with EXDEV from /proc/self/fd, and from outside a new quota tree."""
+    for content in b"first", b"second":
+        save_file(f"{cluster.scratch_directory}/file", content)
+        assert os.listdir(cluster.scratch_directory) == ["file"]
+        assert read_file(f"{cluster.scratch_directory}/file") == content
+    with shinglefs.create_file(f"{directory}/counted") as stream:
+        stream.write(b"counted")
+        cluster.check_admin("quota set --bytes 1MB --path", directory)
+    assert read_file(f"{directory}/counted") == b"counted"
+
+
 def check_cluster(cluster):
     directories = [f"{mount}/directory" for mount in cluster.mounts]
     os.mkdir(directories[0])
     check_lock_bypass(cluster, *directories)
     check_atomicity(*directories)
+    check_links_without_exdev(cluster, directories[0])
     check_refusals(directories[0])
 
 

@@ -1,0 +1,368 @@
+//! Creates, expands and deletes volumes, through the mount and the `shinglefs` commands.
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use rustix::fs::{Gid, Mode, Uid};
+use rustix::io::Errno;
+use serde::Deserialize;
+use tonic::{Code, Request, Status};
+
+use crate::Reply;
+use crate::access::parse_access;
+use crate::messages::controller_server::Controller;
+use crate::messages::{
+    Capabilities, CapacityRange, Confirmation, CreatedVolume, Creation, Deletion, Empty,
+    ExpandedVolume, Expansion, Validation, ValidationResult, Volume,
+};
+use crate::volumes::{Volumes, describe_error, parse_volume_id, require_field};
+
+const CREATE_DELETE_VOLUME: i32 = 1;
+const EXPAND_VOLUME: i32 = 9;
+/// Pods run as any user. Only root can reach a volume through the host's mount.
+const DEFAULT_MODE: u32 = 0o777;
+
+#[derive(clap::Args)]
+pub struct ControllerArguments {
+    /// Serve the controller service, with this administrator's configuration file
+    #[arg(long, value_name = "FILE")]
+    admin_config: Option<PathBuf>,
+    /// The parent of new volumes, as a path from the filesystem's root; no other volume is ever deleted
+    #[arg(long, value_name = "PATH", default_value = "/kubernetes")]
+    volume_directory: String,
+    /// The program for quotas and removals
+    #[arg(long, value_name = "FILE", default_value = "shinglefs")]
+    shinglefs: PathBuf,
+}
+
+#[derive(Clone)]
+pub struct ControllerService {
+    volumes: Arc<Volumes>,
+    admin_config: PathBuf,
+    volume_directory: PathBuf,
+    program: PathBuf,
+}
+
+#[derive(Deserialize)]
+struct QuotaRow {
+    path: Option<PathBuf>,
+    limit_bytes: Option<i64>,
+}
+
+/// The parameters of a storage class.
+#[derive(Default)]
+struct Parameters {
+    mode: Option<u32>,
+    uid: Option<u32>,
+    gid: Option<u32>,
+    inode_count: Option<u64>,
+}
+
+fn parse_parameters(values: &HashMap<String, String>) -> Result<Parameters, Status> {
+    let mut parameters = Parameters::default();
+    for (key, value) in values {
+        let parse_id = || value.parse().ok().filter(|&id| id < u32::MAX);
+        let is_valid = match key.as_str() {
+            "mode" => u32::from_str_radix(value, 8)
+                .is_ok_and(|mode| *parameters.mode.insert(mode) <= 0o7777),
+            "uid" => parse_id()
+                .inspect(|&id| parameters.uid = Some(id))
+                .is_some(),
+            "gid" => parse_id()
+                .inspect(|&id| parameters.gid = Some(id))
+                .is_some(),
+            "inodes" => value
+                .parse()
+                .is_ok_and(|count| *parameters.inode_count.insert(count) > 0),
+            _ => key.starts_with("csi.storage.k8s.io/"),
+        };
+        if !is_valid {
+            let expected = "an octal mode, or a numeric uid, gid or inodes";
+            return Err(Status::invalid_argument(format!(
+                "parameter {key}={value:?} is invalid, expected {expected}"
+            )));
+        }
+    }
+    Ok(parameters)
+}
+
+impl CapacityRange {
+    /// Returns `None` for no limit.
+    fn choose_bytes(self) -> Result<Option<i64>, Status> {
+        if self.required_bytes < 0 || !self.contains(Some(self.required_bytes)) {
+            return Err(Status::out_of_range(format!(
+                "{self:?} is empty or negative"
+            )));
+        }
+        Ok([self.required_bytes, self.limit_bytes]
+            .into_iter()
+            .find(|&bytes| bytes > 0))
+    }
+
+    fn contains(self, capacity_bytes: Option<i64>) -> bool {
+        let bytes = capacity_bytes.unwrap_or(i64::MAX);
+        bytes >= self.required_bytes && (self.limit_bytes == 0 || bytes <= self.limit_bytes)
+    }
+}
+
+impl ControllerService {
+    /// Returns `None` without an administrator's configuration.
+    pub fn new(
+        arguments: ControllerArguments,
+        volumes: Arc<Volumes>,
+    ) -> anyhow::Result<Option<Self>> {
+        let volume_directory = parse_volume_id(&arguments.volume_directory)?;
+        anyhow::ensure!(
+            volume_directory.file_name().is_some(),
+            "--volume-directory must not be the root"
+        );
+        let program = arguments.shinglefs;
+        Ok(arguments.admin_config.map(|admin_config| Self {
+            volumes,
+            admin_config,
+            volume_directory,
+            program,
+        }))
+    }
+
+    fn run_program(&self, arguments: &[&OsStr]) -> Result<Vec<u8>, Status> {
+        let action = format!("run {:?} with {arguments:?}", self.program);
+        let output = Command::new(&self.program)
+            .args(arguments)
+            .output()
+            .map_err(describe_error(&action))?;
+        match output.status.success() {
+            true => Ok(output.stdout),
+            false => Err(describe_error(action)(
+                String::from_utf8_lossy(&output.stderr)
+                    .lines()
+                    .last()
+                    .unwrap_or_default(),
+            )),
+        }
+    }
+
+    fn run_quota_command(&self, words: &[&str], path: Option<&Path>) -> Result<Vec<u8>, Status> {
+        let mut arguments = Vec::from_iter(["quota"].iter().chain(words).map(OsStr::new));
+        arguments.extend(["--config".as_ref(), self.admin_config.as_os_str()]);
+        let path = path.map(|path| self.volumes.mount_point.join(path));
+        arguments.extend(
+            path.iter()
+                .flat_map(|path| ["--path".as_ref(), path.as_os_str()]),
+        );
+        self.run_program(&arguments)
+    }
+
+    fn find_quota(&self, path: &Path) -> Result<Option<QuotaRow>, Status> {
+        let rows: Vec<QuotaRow> =
+            serde_json::from_slice(&self.run_quota_command(&["list", "--json"], None)?)
+                .map_err(describe_error("read the quotas"))?;
+        Ok(rows
+            .into_iter()
+            .find(|row| row.path == Some(Path::new("/").join(path))))
+    }
+
+    fn create_directory(&self, path: &Path) -> Result<(), Status> {
+        let parent = self.volumes.open_volume(path.parent().unwrap_or(path))?;
+        match rustix::fs::mkdirat(parent, path.file_name().unwrap_or_default(), Mode::RWXU) {
+            Ok(()) | Err(Errno::EXIST) => Ok(()),
+            Err(error) => Err(describe_error(format!("create {path:?}"))(error)),
+        }
+    }
+
+    /// The quota is the last step, and so marks a complete volume.
+    fn create_volume(&self, request: &Creation) -> Result<CreatedVolume, Status> {
+        let is_one_name = Path::new(&request.name).file_name() == Some(request.name.as_ref());
+        require_field(
+            is_one_name && !request.name.contains('\0'),
+            "a name that is valid for a directory",
+        )?;
+        require_field(!request.accesses.is_empty(), "volume_capabilities")?;
+        if request.content_source.is_some() {
+            return Err(Status::invalid_argument(
+                "volume_content_source is not supported",
+            ));
+        }
+        request
+            .accesses
+            .iter()
+            .try_for_each(|access| parse_access(access).map(drop))?;
+        let (range, parameters) = (
+            request.capacity.unwrap_or_default(),
+            parse_parameters(&request.parameters)?,
+        );
+        let (path, mut capacity_bytes) = (
+            self.volume_directory.join(&request.name),
+            range.choose_bytes()?,
+        );
+        if let Some(quota) = self.find_quota(&path)? {
+            capacity_bytes = quota.limit_bytes;
+            if !range.contains(capacity_bytes) {
+                return Err(Status::already_exists(format!(
+                    "{path:?} has capacity_bytes={capacity_bytes:?}, expected {range:?}"
+                )));
+            }
+        } else {
+            self.create_directory(&self.volume_directory)?;
+            self.create_directory(&path)?;
+            let volume = self.volumes.open_volume(&path)?;
+            rustix::fs::fchown(
+                &volume,
+                parameters.uid.map(Uid::from_raw),
+                parameters.gid.map(Gid::from_raw),
+            )
+            .and_then(|()| {
+                rustix::fs::fchmod(
+                    &volume,
+                    Mode::from_raw_mode(parameters.mode.unwrap_or(DEFAULT_MODE)),
+                )
+            })
+            .map_err(describe_error(format!(
+                "set the owner and mode of {path:?}"
+            )))?;
+            let [bytes, inodes] = [
+                capacity_bytes.map(|bytes| bytes as u64),
+                parameters.inode_count,
+            ]
+            .map(|limit| limit.map_or("none".into(), |limit| limit.to_string()));
+            self.run_quota_command(
+                &["set", "--bytes", &bytes, "--inodes", &inodes],
+                Some(&path),
+            )?;
+        }
+        let volume = Volume {
+            capacity_bytes: capacity_bytes.unwrap_or(0),
+            volume_id: format!("/{}", path.display()),
+        };
+        Ok(CreatedVolume {
+            volume: Some(volume),
+        })
+    }
+
+    fn delete_volume(&self, request: &Deletion) -> Result<Empty, Status> {
+        let path = parse_volume_id(&request.volume_id)?;
+        match self.volumes.open_volume(&path) {
+            Err(status) if status.code() == Code::NotFound => return Ok(Empty {}),
+            result => result?,
+        };
+        if path.parent() != Some(&self.volume_directory) {
+            return Err(Status::failed_precondition(format!(
+                "{path:?} is a static volume, because it is not in {:?}",
+                self.volume_directory
+            )));
+        }
+        self.run_quota_command(&["remove"], Some(&path))?;
+        self.run_program(&[
+            "tree".as_ref(),
+            "remove".as_ref(),
+            self.volumes.mount_point.join(&path).as_os_str(),
+        ])?;
+        Ok(Empty {})
+    }
+
+    /// It never lowers a limit, and sets none on a volume without one.
+    fn expand_volume(&self, request: &Expansion) -> Result<ExpandedVolume, Status> {
+        let (path, range) = (
+            parse_volume_id(&request.volume_id)?,
+            request.capacity.unwrap_or_default(),
+        );
+        let expected_bytes = range
+            .choose_bytes()?
+            .ok_or_else(|| Status::invalid_argument("capacity_range is missing"))?;
+        self.volumes.open_volume(&path)?;
+        let actual_bytes = self
+            .find_quota(&path)?
+            .and_then(|quota| quota.limit_bytes)
+            .unwrap_or(expected_bytes);
+        if actual_bytes < expected_bytes {
+            self.run_quota_command(
+                &["set", "--bytes", &expected_bytes.to_string()],
+                Some(&path),
+            )?;
+        }
+        Ok(ExpandedVolume {
+            capacity_bytes: actual_bytes.max(expected_bytes),
+        })
+    }
+
+    fn validate_accesses(&self, request: &Validation) -> Result<ValidationResult, Status> {
+        let (path, accesses) = (
+            parse_volume_id(&request.volume_id)?,
+            request.accesses.clone(),
+        );
+        require_field(!accesses.is_empty(), "volume_capabilities")?;
+        self.volumes.open_volume(&path)?;
+        let refusal = accesses
+            .iter()
+            .find_map(|access| parse_access(access).err());
+        Ok(ValidationResult {
+            confirmation: refusal.is_none().then_some(Confirmation { accesses }),
+            message: refusal
+                .map(|status| status.message().into())
+                .unwrap_or_default(),
+        })
+    }
+
+    async fn run_call<R: Send + 'static, T: Send + 'static>(
+        &self,
+        volume_id: String,
+        request: Request<R>,
+        call: fn(&Self, &R) -> Result<T, Status>,
+    ) -> Reply<T> {
+        let service = self.clone();
+        self.volumes
+            .run_call(format!("volume {volume_id}"), move |_| {
+                call(&service, request.get_ref())
+            })
+            .await
+    }
+}
+
+#[tonic::async_trait]
+impl Controller for ControllerService {
+    async fn controller_get_capabilities(&self, _: Request<Empty>) -> Reply<Capabilities> {
+        Ok(Capabilities::from_services(&[CREATE_DELETE_VOLUME, EXPAND_VOLUME]).into())
+    }
+
+    async fn create_volume(&self, request: Request<Creation>) -> Reply<CreatedVolume> {
+        let volume_id = format!(
+            "/{}/{}",
+            self.volume_directory.display(),
+            request.get_ref().name
+        );
+        self.run_call(volume_id, request, Self::create_volume).await
+    }
+
+    async fn delete_volume(&self, request: Request<Deletion>) -> Reply<Empty> {
+        self.run_call(
+            request.get_ref().volume_id.clone(),
+            request,
+            Self::delete_volume,
+        )
+        .await
+    }
+
+    async fn controller_expand_volume(&self, request: Request<Expansion>) -> Reply<ExpandedVolume> {
+        self.run_call(
+            request.get_ref().volume_id.clone(),
+            request,
+            Self::expand_volume,
+        )
+        .await
+    }
+
+    async fn validate_volume_capabilities(
+        &self,
+        request: Request<Validation>,
+    ) -> Reply<ValidationResult> {
+        self.run_call(
+            request.get_ref().volume_id.clone(),
+            request,
+            Self::validate_accesses,
+        )
+        .await
+    }
+}

@@ -1,0 +1,21 @@
+# The CSI driver binds the host's mount
+
+## Problem
+
+Pods must keep their volumes when the driver restarts. A FUSE server inside the driver's container dies with it.
+
+## Options
+
+Only the chosen ones were built.
+
+| Option | Result |
+|---|---|
+| A mount for each volume, in the driver's container | Every upgrade of the driver disconnects all pods. Each mount has its own buffers, sessions and credentials |
+| A pod for each mount | It survives the driver, but the driver must then manage pods, and the buffers still multiply |
+| Bind mounts of the host's mount | Chosen. The driver has no state, and the node service no credentials. The host needs the package |
+| A member of the main workspace | Tried first. tonic enables features of `hyper`, `tower` and `slab`, so `cargo test --workspace` would build another `shinglefs` than the package has |
+| Link the administrative client | It adds the whole workspace to the driver's build. The driver runs `shinglefs quota` and `tree remove` instead |
+
+`csi.proto` has only the fields that the driver uses, so a wrong field number would pass the project's own test. csi-sanity, which is built from the specification, covers that.
+
+The review of the first draft found that a volume whose host mount had been replaced could never be published again at the same path.

@@ -163,14 +163,21 @@ impl<'a> CheckpointStore<'a> {
             .collect()
     }
 
+    fn get_rank_roots(&self, checkpoint: &Checkpoint) -> &'a [PathBuf] {
+        match checkpoint.workload.uses_all_mounts {
+            true => &self.mounts.all,
+            false => &self.mounts.savers,
+        }
+    }
+
     fn get_writer_root(&self, checkpoint: &Checkpoint, id: RankId) -> &'a Path {
-        let roots = &self.mounts.savers;
+        let roots = self.get_rank_roots(checkpoint);
         &roots[self.get_local_mount(checkpoint, id) % roots.len()]
     }
 
     /// A mount that did not write the files of rank `id`.
     fn get_reader_root(&self, checkpoint: &Checkpoint, id: RankId) -> &'a Path {
-        match self.mounts.savers.as_slice() {
+        match self.get_rank_roots(checkpoint) {
             [_] => &self.mounts.churn[0],
             roots => &roots[(self.get_local_mount(checkpoint, id) + 1) % roots.len()],
         }

@@ -19,6 +19,11 @@ use crate::settings::Settings;
 pub const MAX_MOUNT_FACTOR: usize = 4;
 const MANY_FILES_PER_RANK: usize = 16;
 const LARGE_SIZE_FACTOR: u64 = 10;
+const MANY_JOBS_COUNT: usize = 16;
+/// The checkpoints of MLPerf Storage's two largest models, as multiples of the standard one.
+const MODEL_405B_SIZE_FACTOR: f64 = 5290.0 / 120.0;
+const ALL_HOSTS_SIZE_FACTOR: u64 = 18_000 / 120;
+const ALL_HOSTS_RANK_FACTOR: f64 = 12_000.0 / 512.0;
 /// The standard job starts when the large one has filled its buffers and the drives' queues.
 const LARGE_HEAD_START_SECONDS: f64 = 1.0;
 
@@ -43,6 +48,14 @@ pub enum Shape {
     Jobs,
     /// Ten times the bytes, and a standard job on other mounts that starts 1 s later
     Large,
+    /// Sixteen standard jobs at once, also on the mounts of readers and churn
+    ManyJobs,
+    /// 44 times the bytes: 5.29 TB in the deployment
+    #[value(name = "405b")]
+    #[serde(rename = "405b")]
+    Model405b,
+    /// 150 times the bytes from 23 times the ranks, also on the mounts of readers and churn
+    AllHosts,
     /// Random jobs, mounts, ranks, files, sizes and start times, new in each round
     Random,
 }
@@ -153,6 +166,8 @@ pub fn sample_log_uniform(min: f64, max: f64, random: &mut impl Rng) -> f64 {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Workload {
     pub jobs: Vec<Job>,
+    /// Whether the ranks share the mounts of the background load, instead of having their own.
+    pub uses_all_mounts: bool,
 }
 
 impl Workload {
@@ -190,6 +205,18 @@ impl Workload {
                 jobs.push(create_job(1));
                 jobs[1].shift_start(LARGE_HEAD_START_SECONDS);
             }
+            Shape::ManyJobs => jobs.extend((1..MANY_JOBS_COUNT).map(create_job)),
+            Shape::Model405b => {
+                let size_bytes = (MODEL_405B_SIZE_FACTOR * size_bytes as f64) as u64;
+                jobs[0] = Job::new(size_bytes, rank_count, 0..mount_count);
+            }
+            Shape::AllHosts => {
+                jobs[0] = Job::new(
+                    ALL_HOSTS_SIZE_FACTOR * size_bytes,
+                    (ALL_HOSTS_RANK_FACTOR * rank_count as f64) as usize,
+                    0..host_count * settings.count_standard_mounts(),
+                );
+            }
             Shape::Random => {
                 let mut random = ChaCha8Rng::seed_from_u64(seed);
                 jobs = (0..random.random_range(1..=3))
@@ -201,7 +228,10 @@ impl Workload {
                 }
             }
         }
-        Self { jobs }
+        Self {
+            jobs,
+            uses_all_mounts: matches!(shape, Shape::ManyJobs | Shape::AllHosts),
+        }
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -266,6 +296,9 @@ mod tests {
             (Shape::Narrow, 0.75),
             (Shape::Jobs, 1.630),
             (Shape::Large, 4.484),
+            (Shape::ManyJobs, 6.522),
+            (Shape::Model405b, 17.969),
+            (Shape::AllHosts, 61.141),
         ] {
             let seconds = create_workload(shape, 0).compute_roofline_seconds(drive_rate, link_rate);
             assert!((seconds - expected).abs() < 0.001, "{shape}: {seconds}");

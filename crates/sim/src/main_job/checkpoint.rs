@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use shinglefs_client::{Access, Client, File, WritePosition};
 use shinglefs_protocol::cluster::ClusterStatus;
 use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
@@ -15,9 +16,9 @@ use tokio::task::JoinHandle;
 
 use super::MainJob;
 use super::competitor::JOB_USER;
-use super::options::SCALE;
+use super::options::{MainJobOptions, SCALE};
 use crate::files::{
-    create_path, describe_inode, find_inode, generate_content, read_file, remove_path,
+    create_path, describe_inode, find_inode, generate_content, open_path, remove_path,
 };
 use crate::platform::observer::Observer;
 use crate::{Cluster, NodeFault};
@@ -36,6 +37,8 @@ pub struct CheckpointTimes {
     pub rank: usize,
     /// When that rank's last create, write, fsync and rename returned, since the barrier.
     pub step_times_ms: [u64; 4],
+    /// Until the slowest rank had read its slices through another mount.
+    pub restore_ms: u64,
     pub barrier_time_ms: u64,
     pub shard: ShardId,
     pub faults: Vec<NodeFault>,
@@ -54,10 +57,11 @@ impl fmt::Display for CheckpointTimes {
         let [created, written, synced, renamed] = self.step_times_ms;
         write!(
             formatter,
-            "{renamed} ms from {:.3} s on {} (rank {} created at {created}, written at {written}, synced at {synced})",
+            "{renamed} ms from {:.3} s on {} (rank {} created at {created}, written at {written}, synced at {synced}), restored in {} ms",
             self.barrier_time_ms as f64 / 1e3,
             self.shard,
-            self.rank
+            self.rank,
+            self.restore_ms
         )?;
         self.faults.iter().try_for_each(|fault| {
             let start_ms = fault.start_ms as i64 - LEAD_MS as i64;
@@ -86,6 +90,24 @@ async fn resolve_path(client: &Client, names: &[&str]) -> Result<InodeId> {
     Ok(inode)
 }
 
+fn format_directory_name(number: usize, job: usize) -> String {
+    match job {
+        0 => number.to_string(),
+        _ => format!("{number}-{job}"),
+    }
+}
+
+/// Yields the offset and the content of each call that transfers `range` of file `id`.
+fn generate_transfers(id: u64, range: Range<usize>) -> impl Iterator<Item = (u64, Vec<u8>)> {
+    (range.start / WRITE_BYTES..range.end.div_ceil(WRITE_BYTES)).map(move |index| {
+        let offset = index * WRITE_BYTES;
+        let length_bytes = WRITE_BYTES.min(range.end - offset);
+        let mut content = generate_content(id ^ (index as u64) << 50, length_bytes);
+        content.drain(..range.start.saturating_sub(offset));
+        (offset.max(range.start) as u64, content)
+    })
+}
+
 #[derive(Clone)]
 struct Rank {
     client: Client,
@@ -93,24 +115,33 @@ struct Rank {
     /// The kernel of each mount holds it for a whole create or rename.
     directory_lock: Arc<Mutex<()>>,
     index: usize,
-    file_count: usize,
-    has_unnamed_files: bool,
+    options: Arc<MainJobOptions>,
 }
 
 impl Rank {
     /// Lists the names of the rank's files in checkpoint `number`, which also select their contents.
     fn list_files(&self, number: usize) -> impl Iterator<Item = u64> + use<> {
         let first_id = (number << 40 | self.index << 20) as u64;
-        first_id..first_id + self.file_count as u64
+        first_id..first_id + self.options.files_per_rank as u64
+    }
+
+    fn get_file_bytes(&self) -> usize {
+        (RANK_BYTES as f64 * self.options.size_factor) as usize / self.options.files_per_rank
+    }
+
+    fn count_ranks(&self) -> usize {
+        self.options.rank_mount_count * self.options.ranks_per_mount
     }
 
     async fn resolve_directory(&self, number: usize) -> Result<InodeId> {
-        resolve_path(&self.client, &[PARENT_NAME, &number.to_string()]).await
+        let job = self.index * self.options.job_count / self.count_ranks();
+        let name = format_directory_name(number, job);
+        resolve_path(&self.client, &[PARENT_NAME, &name]).await
     }
 
     async fn create_file(&self, directory: InodeId, id: u64) -> Result<File> {
         let client = &self.client;
-        if self.has_unnamed_files {
+        if self.options.has_unnamed_files {
             let new_inode = describe_inode(&create_path(directory, ""));
             let file = client.create_file(new_inode, Access::ReadWrite).await?;
             // The kernel checks the permissions, and Python calls `fstat`.
@@ -127,7 +158,7 @@ impl Rank {
 
     async fn publish_file(&self, file: File, number: usize, id: u64) -> Result<()> {
         let client = &self.client;
-        if self.has_unnamed_files {
+        if self.options.has_unnamed_files {
             let (parent, name) = create_path(self.resolve_directory(number).await?, id);
             let inode = file.get_cached_attributes().inode;
             client
@@ -162,9 +193,8 @@ impl Rank {
             let directory = self.resolve_directory(number).await?;
             let file = self.create_file(directory, id).await?;
             times_ms[0] = self.observer.get_time_ms();
-            let content = generate_content(id, RANK_BYTES / self.file_count);
-            for (offset, data) in (0..).step_by(WRITE_BYTES).zip(content.chunks(WRITE_BYTES)) {
-                file.write(WritePosition::At(offset), data).await?;
+            for (offset, data) in generate_transfers(id, 0..self.get_file_bytes()) {
+                file.write(WritePosition::At(offset), &data).await?;
             }
             times_ms[1] = self.observer.get_time_ms();
             file.sync_data().await?;
@@ -175,21 +205,59 @@ impl Rank {
         Ok(times_ms)
     }
 
-    /// Verifies the rank's part of checkpoint `number`, and removes that of the one that it replaces.
-    async fn verify_and_retire(&self, number: usize) -> Result<()> {
-        let directory = self.resolve_directory(number).await?;
-        for id in self.list_files(number) {
-            let content = read_file(&self.client, &create_path(directory, id)).await?;
-            let expected = generate_content(id, RANK_BYTES / self.file_count);
-            assert!(content == expected, "P3: file {id} has wrong bytes");
+    /// Reads and verifies the rank's slices of checkpoint `number`, and returns the time at which that
+    /// ended. All ranks together read each byte once.
+    async fn restore_slices(&self, number: usize) -> Result<u64> {
+        let (slice_count, file_bytes) = (self.options.slice_count, self.get_file_bytes());
+        for slice in 0..slice_count {
+            let index = self.index + slice * self.count_ranks().div_ceil(slice_count);
+            let writer = Self {
+                index: index % self.count_ranks(),
+                ..self.clone()
+            };
+            let directory = writer.resolve_directory(number).await?;
+            let range = file_bytes * slice / slice_count..file_bytes * (slice + 1) / slice_count;
+            for id in writer.list_files(number) {
+                let file = open_path(&self.client, &create_path(directory, id)).await?;
+                let file = file.unwrap_or_else(|| panic!("P2: file {id} does not exist"));
+                assert_eq!(file.get_cached_attributes().size_bytes, file_bytes as u64);
+                for (offset, expected) in generate_transfers(id, range.clone()) {
+                    let content = file.read(offset, expected.len()).await?.concat();
+                    assert!(content == expected, "P3: file {id} is wrong from {offset}");
+                }
+            }
         }
-        if number > RETAINED_COUNT {
-            let directory = self.resolve_directory(number - RETAINED_COUNT).await?;
-            for id in self.list_files(number - RETAINED_COUNT) {
+        Ok(self.observer.get_time_ms())
+    }
+
+    /// Removes the rank's part of checkpoint `number`, if that is positive.
+    async fn remove_files(&self, number: usize) -> Result<()> {
+        if number > 0 {
+            let directory = self.resolve_directory(number).await?;
+            for id in self.list_files(number) {
                 remove_path(&self.client, &create_path(directory, id), false).await?;
             }
         }
         Ok(())
+    }
+
+    async fn run_save(self, number: usize) -> Result<[u64; 4]> {
+        match self.options.deletes_during_save {
+            true => Ok(
+                try_join(self.save_files(number), self.remove_files(number - 1))
+                    .await?
+                    .0,
+            ),
+            false => self.save_files(number).await,
+        }
+    }
+
+    async fn run_restore(self, number: usize) -> Result<u64> {
+        let end_time_ms = self.restore_slices(number).await?;
+        if !self.options.deletes_during_save {
+            (self.remove_files(number.saturating_sub(RETAINED_COUNT))).await?;
+        }
+        Ok(end_time_ms)
     }
 }
 
@@ -200,7 +268,7 @@ impl MainJob {
         mount_offset: usize,
         run: impl Fn(Rank) -> F,
     ) -> Vec<JoinHandle<Vec<T>>> {
-        let (options, cluster) = (&self.options, &self.cluster);
+        let (options, cluster) = (Arc::new(self.options.clone()), &self.cluster);
         Vec::from_iter((0..options.rank_mount_count).map(|mount| {
             let client_index = (mount + mount_offset) % options.rank_mount_count;
             cluster.spawn_on_client(client_index, |client| {
@@ -211,8 +279,7 @@ impl MainJob {
                         observer: cluster.observer.clone(),
                         directory_lock: directory_lock.clone(),
                         index: mount * options.ranks_per_mount + index,
-                        file_count: options.files_per_rank,
-                        has_unnamed_files: options.has_unnamed_files,
+                        options: options.clone(),
                     })
                 }));
                 run_for_requester(JOB_USER, async { ranks.await.expect("a rank's call") })
@@ -227,24 +294,25 @@ impl MainJob {
         choose_faults: impl FnOnce(&ClusterStatus, ShardId) -> Vec<NodeFault>,
     ) -> CheckpointTimes {
         self.checkpoint_count += 1;
-        let number = self.checkpoint_count;
+        let (number, job_count) = (self.checkpoint_count, self.options.job_count);
         let shard = self.cluster.run_on_client(0, async move |client| {
             let parent = resolve_path(&client, &[PARENT_NAME]).await.unwrap();
-            let directory = describe_inode(&create_path(parent, number));
-            client
-                .create_directory(directory)
-                .await
-                .unwrap()
-                .inode
-                .shard()
+            let mut shards = Vec::new();
+            for job in 0..job_count {
+                let path = create_path(parent, format_directory_name(number, job));
+                let directory = client.create_directory(describe_inode(&path)).await;
+                shards.push(directory.unwrap().inode.shard());
+            }
+            shards[0]
         });
         let faults = choose_faults(&self.get_status(), shard);
         let observer = self.cluster.observer.clone();
         let start_time_ms = observer.get_time_ms();
+        let timeout_ms = (MAX_DURATION_MS as f64 * self.options.size_factor.max(1.0)) as u64;
         let run_until = |cluster: &mut Cluster, is_done: &dyn Fn() -> bool| {
             while !is_done() {
                 let elapsed_ms = observer.get_time_ms() - start_time_ms;
-                assert!(elapsed_ms < MAX_DURATION_MS, "no progress under {faults:?}");
+                assert!(elapsed_ms < timeout_ms, "no progress under {faults:?}");
                 (faults.iter()).for_each(|fault| fault.update_fault(cluster, elapsed_ms));
                 cluster.run_step();
             }
@@ -255,7 +323,7 @@ impl MainJob {
         });
         tracing::info!(number, %shard, ?faults, "starting a checkpoint");
         let earlier_counts = observer.get_event_counts();
-        let tasks = self.spawn_ranks(0, |rank| async move { rank.save_files(number).await });
+        let tasks = self.spawn_ranks(0, |rank| rank.run_save(number));
         run_until(&mut self.cluster, &|| {
             tasks.iter().all(JoinHandle::is_finished)
         });
@@ -270,20 +338,19 @@ impl MainJob {
             .enumerate()
             .max_by_key(|(_, times_ms)| times_ms[3])
             .expect("there are ranks");
-        let tasks = self.spawn_ranks(
-            1,
-            |rank| async move { rank.verify_and_retire(number).await },
-        );
+        let restore_time_ms = observer.get_time_ms();
+        let tasks = self.spawn_ranks(1, |rank| rank.run_restore(number));
         run_until(&mut self.cluster, &|| {
             tasks.iter().all(JoinHandle::is_finished)
         });
-        for task in tasks {
-            self.cluster.wait_for_task("a verification", task);
-        }
+        let end_time_ms = (tasks.into_iter())
+            .flat_map(|task| self.cluster.wait_for_task("a restore", task))
+            .fold(restore_time_ms, u64::max);
         (faults.iter()).for_each(|fault| fault.end_fault(&mut self.cluster));
         CheckpointTimes {
             rank,
             step_times_ms: times_ms.map(|time_ms| time_ms - barrier_time_ms),
+            restore_ms: end_time_ms - restore_time_ms,
             barrier_time_ms,
             shard,
             faults,

@@ -7,6 +7,7 @@ mod background;
 mod checkpoint;
 mod competitor;
 mod options;
+mod rebuild;
 mod schedule;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use shinglefs_protocol::cluster::ClusterStatus;
 use self::background::Background;
 pub use self::checkpoint::CheckpointTimes;
 pub use self::options::MainJobOptions;
+use self::rebuild::RebuildMeter;
 pub use self::schedule::FaultOptions;
 use crate::Cluster;
 
@@ -76,6 +78,7 @@ pub fn run_main_job(options: MainJobOptions, fault_options: &FaultOptions) {
     let mut generator = ChaCha8Rng::seed_from_u64(options.seed);
     let mut job = MainJob::start(options.clone());
     let mut durations_ms = BTreeMap::<String, Vec<u64>>::new();
+    let mut rebuild = (options.lost_drive_count > 0).then(|| RebuildMeter::fail_drives(&mut job));
     for number in 1..=options.checkpoint_count {
         let end_time_ms = job.cluster.observer.get_time_ms() + options.interval_seconds * 1000;
         let mut label = "no fault".to_owned();
@@ -98,6 +101,9 @@ pub fn run_main_job(options: MainJobOptions, fault_options: &FaultOptions) {
         durations_ms.entry(label).or_default().push(duration_ms);
         let remaining_ms = end_time_ms.saturating_sub(job.cluster.observer.get_time_ms());
         job.cluster.run_for(Duration::from_millis(remaining_ms));
+        if let Some(rebuild) = &mut rebuild {
+            println!("  {}", rebuild.finish_interval(&mut job));
+        }
     }
     for (label, mut durations_ms) in durations_ms {
         durations_ms.sort_unstable_by(|first, second| second.cmp(first));

@@ -52,6 +52,21 @@ pub struct MainJobOptions {
     /// The files into which a rank divides its bytes.
     #[arg(long, default_value_t = 1, value_parser = parse_count(1))]
     pub files_per_rank: usize,
+    /// The bytes of a rank, as a multiple of the standard shape's. `405b` has 44.1, and `all-hosts` 6.4.
+    #[arg(long, default_value_t = 1.0)]
+    pub size_factor: f64,
+    /// The jobs that divide the mounts with ranks, each with its own directory.
+    #[arg(long = "jobs", default_value_t = 1, value_parser = parse_count(1))]
+    pub job_count: usize,
+    /// The restore of a rank reads one slice from each of this many ranks' files.
+    #[arg(long = "slices", default_value_t = 1, value_parser = parse_count(1))]
+    pub slice_count: usize,
+    /// Deletes the previous checkpoint during each save, instead of keeping three.
+    #[arg(long = "delete-during-save")]
+    pub deletes_during_save: bool,
+    /// The data drives of the last node that fail before the first checkpoint.
+    #[arg(long = "lost-drives", default_value_t = 0)]
+    pub lost_drive_count: usize,
     /// Saves each file as the Python package does, without the directory's lock.
     #[arg(long = "unnamed-files")]
     pub has_unnamed_files: bool,
@@ -84,12 +99,15 @@ impl Default for MainJobOptions {
     }
 }
 
+/// A drive of the default node gets as much of the budgets for repair as one of the deployment.
 fn scale_node_budgets(options: &mut NodeOptions) {
+    const REPAIR_DIVISOR: usize = SCALE * 23 / 6;
     let maintenance = &mut options.maintenance;
     let min_bytes = options.zone_size_bytes as usize;
     maintenance.cleaner_memory_bytes = min_bytes.max(maintenance.cleaner_memory_bytes / SCALE);
-    maintenance.repair_memory_bytes = min_bytes.max(maintenance.repair_memory_bytes / SCALE);
-    maintenance.repair_bytes_per_second /= SCALE as u64;
+    maintenance.repair_memory_bytes =
+        min_bytes.max(maintenance.repair_memory_bytes / REPAIR_DIVISOR);
+    maintenance.repair_bytes_per_second /= REPAIR_DIVISOR as u64;
 }
 
 impl MainJobOptions {

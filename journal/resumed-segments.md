@@ -25,6 +25,11 @@ The segment that was opened during the outage is filled first, because it has cl
 
 The effect on the main job is not measured. On a host with a load of 70, a development build had written 2% of `model-small` after 40 s, and that run was stopped.
 
+## What failed
+
+A segment that could not be resumed waited for its grants before it was sealed, and the drive's reconciliation waited 30 s for that. A commit could meanwhile refer to a stripe that the drive had lost
+(`late_commit_is_refused_if_a_drive_has_lost_its_stripe`). Such a segment is now sealed at once.
+
 ## Costs
 
 A restarted drive stays unverified, and the cluster `degraded`, until its open segments are resumed or sealed, for at most 30 s. After a failed append, a segment takes no stripe for 0.5 s.

@@ -41,7 +41,7 @@ pub(crate) enum Phase {
     /// Its [`ResumeTask`] is running.
     Resuming,
     Writable,
-    /// It takes no further stripe, and is sealed once its grants have ended.
+    /// It takes no further stripe. It is sealed once its grants have ended, or a drive has restarted.
     Closed,
 }
 
@@ -79,6 +79,8 @@ pub(crate) struct OpenSegment {
     healthy_map_version: Option<u64>,
     /// The unverified starts of its drives in the last map. `None` before the first.
     start_ids: Option<BTreeSet<u64>>,
+    /// Whether a drive has restarted since the last successful fence, and may have lost durable stripes.
+    has_unverified_column: bool,
 }
 
 impl OpenSegment {
@@ -100,6 +102,7 @@ impl OpenSegment {
             writable_time: now,
             healthy_map_version: None,
             start_ids: None,
+            has_unverified_column: false,
         }
     }
 
@@ -152,7 +155,8 @@ impl OpenSegment {
     }
 
     pub fn is_sealable(&self, now: Instant) -> bool {
-        self.phase == Phase::Closed && self.grant_count == 0 && now >= self.min_seal_time
+        self.phase == Phase::Closed
+            && (self.has_unverified_column || self.grant_count == 0 && now >= self.min_seal_time)
     }
 
     /// Whether no further append is expected, and only commits delay the seal.
@@ -263,6 +267,7 @@ impl OpenSegment {
             self.phase = Phase::Unfenced(context.now + FENCE_RETRY_INTERVAL);
         } else if columns.is_empty() {
             (self.phase, self.gap_end_block) = (Phase::Writable, 0);
+            self.has_unverified_column = false;
             (self.granted_block_count, self.durable_block_count) = (block_count, block_count);
         } else {
             self.phase = Phase::Resuming;
@@ -325,6 +330,7 @@ impl OpenSegment {
             .filter_map(|drive| map.drives.get(&drive)?.unverified_start_id);
         let start_ids = BTreeSet::from_iter(start_ids);
         if (self.start_ids.as_ref()).is_some_and(|known_ids| !start_ids.is_subset(known_ids)) {
+            self.has_unverified_column = true;
             self.record_drive_failure(now);
         }
         self.start_ids = Some(start_ids);

@@ -15,6 +15,7 @@ use shinglefs_protocol::cluster_update::{
     ClusterUpdate, MapDifference, MapUpdate, TableVersion, UsageUpdate,
 };
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
+use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_protocol::{Address, DriveId, Error, GroupId, NodeId, Result, ShardId};
 use shinglefs_replication::is_term_superseded;
 use tokio::time::Instant;
@@ -42,8 +43,9 @@ const ROWS_PER_SHARD: usize = 5;
 /// Suffices for 80 nodes at once.
 const MAX_TRANSFER_BACKLOG: Duration = Duration::from_millis(100);
 const BALANCE_INTERVAL: Duration = Duration::from_secs(2);
-/// Balancing waits until no node or drive has failed or returned for this long.
-const BALANCE_QUIET_PERIOD: Duration = Duration::from_secs(30);
+/// Balancing waits until no node or drive has failed or returned for this long. Each new leader postpones the
+/// expiry of sessions, so those of the mounts that failed with a node must expire first.
+const BALANCE_QUIET_PERIOD: Duration = SESSION_TIMEOUT.saturating_add(Duration::from_secs(10));
 
 #[derive(Default)]
 pub(super) struct NodeRecord {

@@ -38,6 +38,8 @@ pub(crate) enum Purpose {
     Space,
     /// The same, after no placement without avoided drives was found.
     LastResort,
+    /// The same on an exhausted cluster, where only the zones that are reserved for rebuilds remain.
+    AcceptedWrites,
     /// The healthy segments have a backlog, so the new one shares no drive with them.
     Throughput,
 }
@@ -183,6 +185,7 @@ impl Placer {
             && self.usage.live_bytes as f64 > narrow_share * self.usage.capacity_bytes as f64;
         let min_width = match (stream, request.purpose) {
             (_, Purpose::Throughput) => unavoided_count.max(reduced_width),
+            (_, Purpose::AcceptedWrites) => MIN_COLUMN_COUNT,
             (Stream::Survivor(_), Purpose::Space) if needs_avoided_nodes => max_width,
             (Stream::Survivor(_), _) => match request.reservation {
                 Some(copy) if request.wait_duration >= NARROWING_DELAY => copy.min_column_count,
@@ -195,8 +198,10 @@ impl Placer {
         let min_width = min_width.clamp(MIN_COLUMN_COUNT, max_width);
         (
             min_width,
-            request.purpose == Purpose::LastResort
-                && (is_overdue || needs_avoided_nodes || unavoided_count < min_width),
+            matches!(
+                request.purpose,
+                Purpose::LastResort | Purpose::AcceptedWrites
+            ) && (is_overdue || needs_avoided_nodes || unavoided_count < min_width),
         )
     }
 
@@ -284,7 +289,12 @@ impl Placer {
                 && class == AllocationClass::Foreground
                 && request.purpose == Purpose::LastResort
             {
-                return self.choose_columns(request, MAX_COLUMN_COUNT, |_| AllocationClass::Repair);
+                let request = PlacementRequest {
+                    purpose: Purpose::AcceptedWrites,
+                    ..*request
+                };
+                let width = self.divide_repair_zones();
+                return self.choose_columns(&request, width, |_| AllocationClass::Repair);
             }
             return result;
         };
@@ -301,6 +311,20 @@ impl Placer {
         }
     }
 
+    /// Returns the width at which each shard with a waiting write gets a segment. Its credit was only a
+    /// share of the last writable one, and it cannot use the tail of another shard.
+    fn divide_repair_zones(&self) -> usize {
+        let zone_count: u32 = (self.nodes.drives.keys())
+            .map(|&node| {
+                self.usage
+                    .count_available_zones(node, AllocationClass::Repair)
+            })
+            .sum();
+        let shard_count =
+            (self.usage).sum_shards(|shard| u64::from(shard.allocation.waiting_request_count > 0));
+        (zone_count as usize / shard_count.max(1) as usize).max(MIN_COLUMN_COUNT)
+    }
+
     /// Fails if a segment on `nodes` would take reserved zones that the cleaner may not get back (I13).
     ///
     /// The surplus parity of a narrow segment is reclaimed only with zones of further nodes. So reserved
@@ -313,7 +337,8 @@ impl Placer {
         let (stream, width) = (request.stream, nodes.len());
         let exceeds_class =
             |class| (nodes.iter()).any(|&node| self.usage.count_available_zones(node, class) == 0);
-        if !exceeds_class(AllocationClass::Foreground) {
+        if request.purpose == Purpose::AcceptedWrites || !exceeds_class(AllocationClass::Foreground)
+        {
             return Ok(());
         }
         let source_width = match request.reservation {

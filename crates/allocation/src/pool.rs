@@ -499,7 +499,7 @@ impl Pool {
 
 fn get_condition(purpose: Purpose) -> Condition {
     match purpose {
-        Purpose::LastResort => Condition::Impaired,
+        Purpose::LastResort | Purpose::AcceptedWrites => Condition::Impaired,
         Purpose::Space | Purpose::Throughput => Condition::Healthy,
     }
 }

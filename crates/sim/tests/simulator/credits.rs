@@ -10,8 +10,10 @@ use shinglefs_protocol::{Error, FileError, GroupId, InodeId, Result};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::files::{create_directory_on, create_path, describe_inode, read_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
+use shinglefs_zone::DeviceGeometry;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::fixture::{get_log_level, get_seed, wait_for_status};
 use crate::metadata_drives::{ROOT_GROUP, list_voters};
 use crate::quotas::{EXCEEDED, create_file, limit_bytes, set_limit, start_cluster, write_bytes};
 
@@ -216,7 +218,11 @@ fn dead_mount_delays_only_a_write_that_needs_its_credit() {
             };
             assert!(measure_write(inner, 30_000).await < SECOND);
             assert!(measure_write(middle, 31_000).await < SECOND);
-            assert!((10 * SECOND..35 * SECOND).contains(&measure_write(middle, 39_000).await));
+            let duration = measure_write(middle, 39_000).await;
+            assert!(
+                (10 * SECOND..35 * SECOND).contains(&duration),
+                "{duration:?} with has_failover={has_failover}"
+            );
         });
     }
 }
@@ -323,4 +329,49 @@ fn full_cluster_commits_each_accepted_write_and_a_reserved_range() {
             "{usage:?}"
         );
     });
+}
+
+/// Returns the error of the first refused write, or `None` if a `close` takes two minutes.
+async fn write_files_until_error(client: Client, shard: u16, seed: u64) -> Option<Result<()>> {
+    let directory = create_directory_on(&client, &create_path(InodeId::ROOT, shard), shard).await;
+    let mut generator = ChaCha8Rng::seed_from_u64(seed * 8 + u64::from(shard));
+    let (mut index, mut result) = (0, Ok(()));
+    while result.is_ok() {
+        let file = create_file(&client, directory, &index.to_string()).await;
+        let content = vec![1; generator.random_range(1..200_000)];
+        result = file.write(WritePosition::At(0), &content).await;
+        timeout(120 * SECOND, file.close()).await.ok()?.unwrap();
+        index += 1;
+    }
+    Some(result)
+}
+
+/// Each shard's last credit is a fraction of a segment, but it takes zones on several nodes (K413).
+#[test]
+fn accepted_writes_of_many_shards_commit_at_the_end_of_a_fill() {
+    for (seed, shard_count) in [(6, 4), (7, 6)] {
+        let seed = seed + get_seed();
+        let options = ClusterOptions {
+            shard_count,
+            data_geometry: DeviceGeometry {
+                zone_count: 64,
+                zone_size_bytes: 64 << 10,
+                max_open_zone_count: 32,
+            },
+            log_level: get_log_level(),
+            ..ClusterOptions::default()
+        };
+        let mut cluster = Cluster::start(seed, options);
+        let tasks = Vec::from_iter((0..shard_count).map(|shard| {
+            cluster.spawn_on_client(usize::from(shard % 2), async move |client| {
+                write_files_until_error(client, shard, seed).await
+            })
+        }));
+        for task in tasks {
+            let result = cluster.wait_for_task("the writer", task);
+            let usage = wait_for_status(&mut cluster, |_| true).usage;
+            assert_eq!(result, Some(NO_SPACE), "seed {seed}: {usage:?}");
+        }
+        assert_consistent(&mut cluster);
+    }
 }

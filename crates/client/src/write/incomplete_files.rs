@@ -79,11 +79,9 @@ impl ShardBuffer {
             changes.next_offset = page.next_offset;
         }
         self.change_file(inode, |file| {
-            changes.ranges.retain(|newer| {
-                // A merged page can include the stores of other mounts.
-                let is_merged = !newer.is_single_write && newer.data_version <= file.merged_version;
-                is_merged || !file.local_versions.contains_version(newer.data_version)
-            })
+            changes.ranges = (changes.ranges.iter())
+                .flat_map(|newer| file.local_versions.list_remote_parts(newer, data_version))
+                .collect();
         });
         Ok(changes)
     }

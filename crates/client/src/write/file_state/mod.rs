@@ -62,8 +62,6 @@ pub(super) struct FileState {
     pub(super) known_version: u64,
     /// The data version after the latest truncation or `fallocate` by this mount.
     pub(super) removal_version: u64,
-    /// The data version after the latest commit of pages that this mount has rewritten in a merge.
-    pub(super) merged_version: u64,
     pub(super) dropped_writes: DroppedWrites,
     pub(super) refused_stores: RefusedStores,
     pub(super) record: WriteRecord,

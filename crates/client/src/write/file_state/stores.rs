@@ -243,8 +243,13 @@ impl FileState {
         self.local_versions.add_version(data_version);
         self.known_version = self.known_version.max(data_version);
         self.dropped_writes.record_local_version(data_version);
-        if self.first_sequence < self.merge.rewritten_sequence {
-            self.merged_version = data_version;
+        // A merged page can include the stores of other mounts.
+        if self.first_sequence >= self.merge.rewritten_sequence {
+            let chunks = self.chunks.range(..self.committing_count);
+            for stores in chunks.filter_map(|chunk| chunk.stores.as_deref()) {
+                (stores.list_ranges())
+                    .for_each(|range| self.local_versions.add_stored_range(range, data_version));
+            }
         }
     }
 

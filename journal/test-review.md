@@ -155,3 +155,15 @@ A second model read the later changes. It found two not as strict. The monitorin
 
 `K401_untraceable_holder_stores_after_lost_lock` failed one of four runs under load, also with 715c6151. Its last store raced with the holders' exits, and a mount without `CAP_SYS_PTRACE` fences
 every process that it cannot inspect until then. That variant now waits for the fence to end. Nobody else has reviewed this change.
+
+## Waits, limits and the admission of scenarios, up to 7d834c5e
+
+A model-run review, by a reviewer who wrote none of the changes.
+
+| Change | Verdict |
+|---|---|
+| c2972cdd: `K401_untraceable_holder_stores_after_lost_lock` waits for the end of the fence | Sound. The manual lets such a mount fence every process that it cannot inspect while a holder lives. The holders' stores are checked before the wait, a fence of over 30 s fails, and `K182` itself does not wait. Only read |
+| 32e9deda: `appended_records` replaces `append_groups` | Stricter in its cases, but a read beside an open record got 10 s instead of 1 s, which would accept the 3 s stall of K174. It has 1 s again, and passes. The old read of a remote append inside a record cannot occur, because that append now waits |
+| ff4628e4, 0d414480, 7e93befa: scenarios start by idle CPU time | As strict: each scenario runs, with the same verdicts, and its timeout starts after the wait. The host is less loaded, so races that need a preemption get fewer chances |
+| a48bd654: 35 ms in `two_lagging_voters_add_one_flush_…` | Looser: the medians are 10 to 20 ms, so three more flushes of 4 ms would pass, where the old limit was 20 ms. That one followed the median's noise. The lower quartile, at 9 to 19 ms, now has a limit of 22 ms as well |
+| A directory's rename whose own commit fails | `K40_directory_rename_ignores_failed_commit` covers it again, with a store that exceeds a quota, in a plain, a moved and a linked file |

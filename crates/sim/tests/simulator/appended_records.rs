@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use crate::metadata_drives::{ROOT_GROUP, list_voters};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct OpenRecord {
     cluster: Cluster,

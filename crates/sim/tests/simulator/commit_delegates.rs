@@ -69,6 +69,8 @@ fn two_lagging_voters_add_one_flush_to_the_commits_of_a_checkpoint() {
         let durations_ms = measure_commits(&mut cluster, round);
         println!("voter_count={voter_count} flush_ms={flush_ms:?} durations_ms={durations_ms:?}");
         medians_ms.push(durations_ms[COMMIT_COUNT / 2]);
+        // The fastest commits meet no other flush. They take 19 ms with the mark's, and 23 with one more.
+        assert!(durations_ms[COMMIT_COUNT / 4] <= 22, "{durations_ms:?}");
         for voter in voters {
             set_flush_time(&cluster, voter, FLUSH_MS);
             cluster.set_paused(voter, false);

@@ -172,7 +172,7 @@ impl Client {
         self.state.sessions.mount_id()
     }
 
-    fn leases(&self) -> &Leases {
+    pub fn leases(&self) -> &Leases {
         self.state.sessions.leases()
     }
 

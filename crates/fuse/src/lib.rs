@@ -1,6 +1,6 @@
 //! Mounts a [`Client`] through FUSE.
 //!
-//! The kernel checks permissions. It revalidates directory entries and attributes at each use, and
+//! The kernel checks permissions. It caches names and attributes only briefly and under leases, and
 //! keeps file data only while it is unchanged at each open. The mount inspects the
 //! caller of a request where it can, and waits only for a process that holds the lock of the same inode.
 

@@ -4,6 +4,7 @@ mod lookups;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -23,7 +24,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::lease_cache::{Lease, LeaseCache};
+use crate::lease_cache::{Lease, LeaseCache, Watcher};
 use crate::{LeaseChannel, LeaseDelivery, OpenHandle, PendingHandle, WaitLog};
 
 /// The result of a lookup.
@@ -95,6 +96,26 @@ impl Leases {
     /// Records the attributes that a mutation returned for its parent.
     pub fn refresh_parent(&self, attributes: Attributes) {
         self.holder.cache.lock().refresh_parent(attributes);
+    }
+
+    /// Sets what runs when a watched name or watched attributes end or change.
+    pub fn set_watcher(&self, watcher: Watcher) {
+        self.holder.cache.lock().set_watcher(watcher);
+    }
+
+    /// Returns whether `location` is leased as that of `inode` for `duration` more, and then watches it.
+    pub fn watch_entry(
+        &self,
+        location: (InodeId, &[u8]),
+        inode: InodeId,
+        duration: Duration,
+    ) -> bool {
+        (self.holder.cache.lock()).watch_entry(location, inode, duration)
+    }
+
+    /// Counts a use of `attributes`. Returns whether they are watched, and leased for `duration` more.
+    pub fn watch_attributes(&self, attributes: &Attributes, duration: Duration) -> bool {
+        (self.holder.cache.lock()).watch_attributes(attributes, duration)
     }
 
     /// Returns the leased target of a name.

@@ -24,6 +24,7 @@ use crate::context::host::IS_PROC_USABLE;
 /// A request can arrive before its thread has gone to sleep.
 const MAX_YIELD_COUNT: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const RESUMPTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a thread that waits for a reply may need to get a CPU and go to sleep.
 pub const SLEEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// The link of an `O_RDWR` descriptor has these permissions, and that of an `O_PATH` descriptor has none.
@@ -70,6 +71,14 @@ impl SystemCall {
             libc::SYS_statx => has_empty_path(2),
             _ => false,
         }
+    }
+
+    pub fn is_rename(&self) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        if [libc::SYS_rename, libc::SYS_renameat].contains(&self.number) {
+            return true;
+        }
+        self.number == libc::SYS_renameat2
     }
 
     /// Whether it only reads attributes or data, and so holds no inode's lock during a `GETATTR`.
@@ -165,6 +174,26 @@ impl Caller {
             .await
             .ok()??;
         Some(stat.utime + stat.stime)
+    }
+
+    /// Waits until a thread that a reply has woken has run: it has slept again, ended or used a whole tick.
+    /// If `/proc` hides the thread, it waits for `timeout`.
+    pub async fn wait_for_resumption(self, timeout: Duration) {
+        let mut first_ticks = None;
+        loop {
+            match tokio::task::spawn_blocking(move || self.read_stat()).await {
+                Ok(Some(stat)) => {
+                    let ticks = stat.utime + stat.stime;
+                    // Each of the two counts is rounded down.
+                    if stat.state != 'R' || ticks > *first_ticks.get_or_insert(ticks) + 2 {
+                        return;
+                    }
+                }
+                _ if self.has_exited() => return,
+                _ => return tokio::time::sleep(timeout).await,
+            }
+            tokio::time::sleep(RESUMPTION_POLL_INTERVAL).await;
+        }
     }
 
     /// Whether the process may not have called `execve`, and so may have its parent's mappings.

@@ -6,3 +6,4 @@ pub(crate) mod link_counts;
 pub(crate) mod moved_directories;
 pub(crate) mod recent_lookups;
 pub(crate) mod table;
+pub(crate) mod ttls;

@@ -20,14 +20,6 @@ use crate::kernel::node_calls::{CALL_TIMEOUT, LOCK_TIMEOUT, LONG_LOCK_TIMEOUT, N
 
 /// A search costs two requests for each ancestor, and fails for a directory outside the mount's root.
 const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// These hold the locks that a move needs.
-const RENAME_CALLS: &[libc::c_long] = &[
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_rename,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_renameat,
-    libc::SYS_renameat2,
-];
 
 pub struct MovedDirectories {
     client: Client,
@@ -67,9 +59,10 @@ impl MovedDirectories {
             return;
         };
         let move_directory = async {
+            // A rename holds the locks that the move needs.
             if let Some(caller) = Caller::from_thread_id(thread_id)
                 && let Some(call) = caller.read_system_call(LOCK_TIMEOUT).await
-                && RENAME_CALLS.contains(&call.number)
+                && call.is_rename()
             {
                 return;
             }

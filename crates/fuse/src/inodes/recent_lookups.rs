@@ -1,7 +1,8 @@
 //! Detects that another mount has moved an inode between the two lookups of a `rename`.
 //!
 //! If both return one node, the kernel reports success without a request. It makes them while it holds
-//! the locks of both parents. Any other lookup of a new name follows a `GETATTR` of its parent.
+//! the locks of both parents. Any other lookup of a new name follows a `GETATTR` of its parent, unless
+//! the parent's attributes have a TTL.
 
 use std::time::{Duration, Instant};
 
@@ -11,8 +12,9 @@ use rustc_hash::FxHashMap;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 
+use crate::context::callers::Caller;
 use crate::inodes::aliases::Location;
-use crate::kernel::node_calls::{CALL_TIMEOUT, NodeCalls};
+use crate::kernel::node_calls::{CALL_TIMEOUT, LOCK_TIMEOUT, NodeCalls};
 
 /// The id of all threads outside the mount's pid namespace.
 pub const UNKNOWN_THREAD_ID: u32 = 0;
@@ -59,14 +61,38 @@ impl RenameDetector {
     /// Whether a thread that has made the `earlier` lookups renames the inode to `location`, from a name
     /// that it no longer has.
     pub async fn is_second_lookup(
-        &self, earlier: &[Lookup], location: &Location, attributes: &Attributes,
+        &self, thread_id: u32, earlier: &[Lookup], location: &Location, attributes: &Attributes,
+        lock_timeout: Duration,
     ) -> bool {
         let is_source =
             |(other, inode): &&Lookup| other != location && *inode == Some(attributes.inode);
         match earlier.iter().find(is_source) {
-            Some((source, _)) => !self.is_other_link(attributes, source).await,
+            Some((source, _)) if self.is_other_link(attributes, source).await => false,
+            Some(_) if !self.0.ttls.may_be_cached(location.0) => true,
+            Some((source, _)) => Box::pin(self.may_rename(thread_id, source.0, lock_timeout)).await,
             None => false,
         }
+    }
+
+    /// Whether a thread may rename the directory `inode` to `location`, from a former name with a TTL.
+    pub async fn has_cached_source(
+        &self, thread_id: u32, inode: InodeId, location: &Location,
+    ) -> bool {
+        match self.0.ttls.find_other_name(inode, location) {
+            Some(source) => Box::pin(self.may_rename(thread_id, source.0, LOCK_TIMEOUT)).await,
+            None => false,
+        }
+    }
+
+    /// Whether the call of a thread may be a rename from `directory`, whose lock it then holds.
+    async fn may_rename(&self, thread_id: u32, directory: INodeNo, lock_timeout: Duration) -> bool {
+        if let Some(thread) = Caller::from_thread_id(thread_id)
+            && let Some(call) = thread.read_system_call(LOCK_TIMEOUT).await
+            && (call.is_rename() || call.is_query() || call.number == libc::SYS_openat)
+        {
+            return call.is_rename();
+        }
+        (self.0.is_locked(directory, lock_timeout).await).unwrap_or(true)
     }
 
     /// Records that a thread without an id has got `node` for `location`.

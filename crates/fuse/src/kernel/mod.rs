@@ -1,6 +1,7 @@
 //! The notifications and system calls by which the mount acts on the kernel.
 
 pub(crate) mod barrier;
+pub(crate) mod entry_reply;
 pub(crate) mod lock_handoff;
 pub(crate) mod loopback;
 pub(crate) mod node_calls;

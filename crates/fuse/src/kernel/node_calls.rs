@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::convert::RequestResult;
 use crate::inodes::aliases::Location;
 use crate::inodes::table::Nodes;
+use crate::inodes::ttls::Ttls;
 use crate::kernel::loopback::{DIRECTORY_NODE, read_cached_link_count};
 use crate::kernel::notify::{Kernel, run_kernel_call};
 use crate::requests::replies::{send_attributes, send_entry};
@@ -95,6 +96,7 @@ fn read_cached_permissions(path: &Path) -> io::Result<Permissions> {
 pub struct NodeCalls {
     pub kernel: Arc<Kernel>,
     pub nodes: Arc<Nodes>,
+    pub ttls: Arc<Ttls>,
 }
 
 impl NodeCalls {
@@ -212,6 +214,8 @@ impl NodeCalls {
         function: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> Option<RequestResult<T>> {
         let unreachable = Errno::ENOENT.into();
+        let _suspension = self.ttls.suspend_attributes(directory);
+        self.ttls.wait_for_outdated_names(directory).await;
         let Some(relative_path) = self.nodes.directories.read().find_path(directory) else {
             return Some(Err(unreachable));
         };

@@ -11,6 +11,7 @@ use crate::MountOptions;
 use crate::cache::pages::WHOLE_FILE;
 use crate::context::RequestContext;
 use crate::inodes::table::Nodes;
+use crate::inodes::ttls::Ttls;
 use crate::kernel::node_calls::NodeCalls;
 use crate::kernel::notify::Kernel;
 use crate::requests::attributes::InodeAttributes;
@@ -65,6 +66,7 @@ impl Services {
             calls: NodeCalls {
                 kernel: kernel.clone(),
                 nodes: nodes.clone(),
+                ttls: Arc::new(Ttls::new(client.clone(), kernel.clone(), nodes.clone())),
             },
         });
         let entries = Arc::new(Entries::new(permissions.clone()));

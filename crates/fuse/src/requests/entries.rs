@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::cache::size::InodeLock;
 use crate::context::RequestContext;
+use crate::context::callers::Caller;
 use crate::convert::{RequestResult, to_entry_error};
 use crate::expiring_map::ExpiringMap;
 use crate::inodes::aliases::Location;
@@ -20,13 +21,14 @@ use crate::inodes::link_counts::LinkCounts;
 use crate::inodes::moved_directories::MovedDirectories;
 use crate::inodes::recent_lookups::{RecentLookups, RenameDetector, UNKNOWN_THREAD_ID};
 use crate::inodes::table::{LocationHash, Nodes};
+use crate::inodes::ttls::{NameTtl, Ttls};
 use crate::kernel::node_calls::{CALL_TIMEOUT, LOCK_TIMEOUT, LONG_LOCK_TIMEOUT};
 use crate::requests::permissions::PermissionChecker;
 
 /// If the mount stalls for longer, its session ends and holds no file.
 const RETRY_TIMEOUT: Duration = SESSION_TIMEOUT;
 /// A thread that gets a CPU ends the revalidation of a name within this time.
-const REVALIDATION_TIMEOUT: Duration = Duration::from_secs(5);
+pub const REVALIDATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An entry whose lookup has been counted, so it must be sent.
 pub type NodeEntry = (INodeNo, Attributes);
@@ -43,6 +45,7 @@ pub struct Entries {
     pub client: Client,
     pub rename_detector: RenameDetector,
     pub link_counts: LinkCounts,
+    pub ttls: Arc<Ttls>,
     nodes: Arc<Nodes>,
     permissions: Arc<PermissionChecker>,
     moved_directories: MovedDirectories,
@@ -65,6 +68,7 @@ impl Entries {
             client: client.clone(),
             rename_detector: RenameDetector(calls.clone()),
             link_counts: LinkCounts::new(client.clone(), calls.clone()),
+            ttls: calls.ttls.clone(),
             nodes: nodes.clone(),
             moved_directories: MovedDirectories::new(client.clone(), calls.clone()),
             recent_lookups: RecentLookups::default(),
@@ -76,7 +80,8 @@ impl Entries {
 
     pub async fn look_up_entry(
         &self, thread_id: u32, location: Location,
-    ) -> RequestResult<NodeEntry> {
+    ) -> RequestResult<(NodeEntry, Option<NameTtl>)> {
+        self.ttls.record_request(thread_id);
         let (request_time, is_anonymous) = (Instant::now(), thread_id == UNKNOWN_THREAD_ID);
         let is_retry = self
             .stale_retries
@@ -98,20 +103,31 @@ impl Entries {
         self.nodes
             .prepare_report(&mut attributes, request_time, InodeLock::NotHeld)
             .await?;
-        if attributes.kind == FileKind::Directory {
+        let is_directory = attributes.kind == FileKind::Directory;
+        if is_directory {
+            // The kernel moves a dentry together with its TTL.
+            (self
+                .ttls
+                .wait_for_outdated_names(INodeNo(attributes.inode.0)))
+            .await;
             self.moved_directories
                 .move_open_node(thread_id, attributes.inode, &location)
                 .await;
         }
-        let needs_alias = if is_anonymous {
-            // An open of an alias would fail for the second time, or get another channel.
-            let is_alias_harmful =
-                is_retry || matches!(attributes.kind, FileKind::Fifo | FileKind::Socket);
-            let lock_timeout = if is_alias_harmful {
-                LONG_LOCK_TIMEOUT
-            } else {
-                LOCK_TIMEOUT
-            };
+        // An open of an alias would fail for the second time, or get another channel.
+        let is_alias_harmful =
+            is_retry || matches!(attributes.kind, FileKind::Fifo | FileKind::Socket);
+        let lock_timeout = if is_alias_harmful {
+            LONG_LOCK_TIMEOUT
+        } else {
+            LOCK_TIMEOUT
+        };
+        let detector = &self.rename_detector;
+        let needs_alias = if is_directory
+            && (detector.has_cached_source(thread_id, attributes.inode, &location)).await
+        {
+            true
+        } else if is_anonymous {
             !self
                 .rename_detector
                 .wait_for_renames(
@@ -123,13 +139,13 @@ impl Entries {
                 .await
         } else {
             self.rename_detector
-                .is_second_lookup(&earlier, &location, &attributes)
+                .is_second_lookup(thread_id, &earlier, &location, &attributes, lock_timeout)
                 .await
         };
         // The walk to a directory waits for this reply, unless this is a revalidation.
-        let is_attached = self.nodes.directories.read().find_node(&location).is_some();
+        let attached_node = self.nodes.directories.read().find_node(&location);
         let update_timeout = match attributes.kind {
-            FileKind::Directory => is_attached.then_some(LOCK_TIMEOUT),
+            FileKind::Directory => attached_node.map(|_| LOCK_TIMEOUT),
             _ => Some(CALL_TIMEOUT),
         };
         let node = match needs_alias {
@@ -138,7 +154,7 @@ impl Entries {
         };
         (self.link_counts).record_name(self.nodes.hash_location(&location), &attributes);
         if is_anonymous {
-            self.rename_detector.record_anonymous_lookup(node, location);
+            detector.record_anonymous_lookup(node, location.clone());
         }
         if let Some(handle) = handle {
             let hold = AbortOnDropHandle::new(tokio::spawn(async move {
@@ -156,12 +172,19 @@ impl Entries {
                 .await;
         }
         self.link_counts.hide_low_count(&attributes);
-        Ok((scopeguard::ScopeGuard::into_inner(lookup_guard), attributes))
+        let ttl = Caller::from_thread_id(thread_id)
+            .filter(|_| attached_node == Some(node))
+            .and_then(|thread| self.ttls.grant_name(thread, &location, node, &attributes));
+        let node = scopeguard::ScopeGuard::into_inner(lookup_guard);
+        Ok(((node, attributes), ttl))
     }
 
     /// Call it before the reply to a `GETATTR` that may precede a permission check or a step of a path.
     pub async fn prepare_node_use(&self, thread_id: u32, node: INodeNo, attributes: &Attributes) {
         let last_lookup = self.recent_lookups.take_lookups(thread_id).pop();
+        if attributes.kind == FileKind::Directory {
+            self.ttls.wait_for_outdated_names(node).await;
+        }
         if attributes.kind == FileKind::Directory
             && attributes.link_count > 0
             && last_lookup.is_none_or(|(_, inode)| inode != Some(attributes.inode))
@@ -211,6 +234,7 @@ impl Entries {
             .record_lock_release(location.0, Instant::now());
         if let Some(node) = node.filter(|_| is_directory) {
             self.nodes.directories.write().record_removal(node);
+            self.ttls.record_removal(node);
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
@@ -47,8 +48,9 @@ use crate::requests::files::{OpenRequest, get_required_access};
 use crate::requests::locks::{create_flock, create_range_lock, send_conflict, set_lock};
 use crate::requests::privileges::{SETGID, SETUID, UnprivilegedCaller};
 use crate::requests::replies::{
-    MIN_DIRECTORY_ENTRY_BYTES, send_attributes, send_buffers, send_created_file, send_empty,
-    send_entry, send_listing, send_statistics, send_xattr,
+    MIN_DIRECTORY_ENTRY_BYTES, send_attributes, send_buffers, send_cached_attributes,
+    send_cached_entry, send_created_file, send_empty, send_entry, send_listing, send_statistics,
+    send_xattr,
 };
 use crate::requests::write::WriteRequest;
 use crate::requests::xattrs::{Xattrs, is_xattr_readable};
@@ -265,11 +267,11 @@ impl Filesystem for FuseFilesystem {
             (self, request, Repeatable, parent, reply),
             Call::start(request, Operation::Lookup),
             |services| {
-                let entry = services.entries.look_up_entry(thread_id, location).await?;
+                let (entry, ttl) = services.entries.look_up_entry(thread_id, location).await?;
                 services.files.record_lookup(&entry.1);
-                entry
+                (entry, ttl)
             },
-            send_entry
+            send_cached_entry
         );
     }
 
@@ -291,6 +293,7 @@ impl Filesystem for FuseFilesystem {
                 _ => return call.answer_getattr(node, reply),
             }
         }
+        (self.get_services().entries.ttls).record_request(request.pid());
         let is_removed = nodes.directories.read().is_removed(node);
         // A request with a handle precedes no permission check.
         let thread_id = (call.is_none() && handle.is_none()).then(|| request.pid());
@@ -311,7 +314,7 @@ impl Filesystem for FuseFilesystem {
                     expired = services.attributes.wait_for_umount_timeout(node, thread) => {
                         // The kernel then passes the reply to its caller, and does not cache it.
                         services.kernel.invalidate_attributes(node)?;
-                        return Ok(expired);
+                        return Ok((expired, Duration::ZERO));
                     }
                 };
                 if let Some(open) = open {
@@ -333,12 +336,14 @@ impl Filesystem for FuseFilesystem {
                         .raise_low_count(&mut attributes),
                     None => services.entries.link_counts.hide_low_count(&attributes),
                 }
-                match is_removed {
-                    true => convert_for_removed_node(attributes),
-                    false => attributes,
+                let ttls = &services.entries.ttls;
+                match thread_id {
+                    _ if is_removed => (convert_for_removed_node(attributes), Duration::ZERO),
+                    Some(_) => (attributes, ttls.grant_attributes(node, &attributes)),
+                    None => (attributes, Duration::ZERO),
                 }
             },
-            send_attributes
+            send_cached_attributes
         );
     }
 

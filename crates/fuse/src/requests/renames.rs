@@ -106,12 +106,15 @@ impl Publisher {
             (source_node, source, target),
             (exchanged_node, target, source),
         ] {
+            // The kernel moves a dentry together with its TTL.
+            self.entries.ttls.wait_for_outdated_names(old.0).await;
             self.entries
                 .rename_detector
                 .record_lock_release(old.0, Instant::now());
             if let Some(node) = node {
                 self.nodes.directories.write().move_node(node, new.clone());
                 self.entries.record_former_node(old.clone(), node);
+                self.entries.ttls.record_move(node, new);
             }
         }
         Ok(())

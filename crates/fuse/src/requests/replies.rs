@@ -15,13 +15,12 @@ use shinglefs_protocol::file::{Attributes, DirectoryEntry, MAX_NAME_BYTES};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, InodeId};
 
 use crate::convert::{to_file_attr, to_file_type};
+use crate::inodes::ttls::NameTtl;
+use crate::kernel::entry_reply::send_entry_reply;
 use crate::requests::entries::NodeEntry;
 
 /// The size of the shortest entry in a `READDIR` reply.
 pub const MIN_DIRECTORY_ENTRY_BYTES: usize = 32;
-/// The kernel would count a TTL from when the caller next runs, which no lease can cover. The mount also
-/// relies on a `GETATTR` before each step of a path.
-const TTL: Duration = Duration::ZERO;
 /// Inode ids are never reused.
 pub const GENERATION: Generation = Generation(0);
 /// Inodes are limited by the shards' memory, not by a count.
@@ -31,13 +30,23 @@ pub fn send_empty(reply: ReplyEmpty, (): ()) {
     reply.ok();
 }
 
-/// fuser sends the node id as the inode number too. `stat` gets the true number from a `GETATTR`.
-pub fn send_entry(reply: ReplyEntry, (ino, attributes): NodeEntry) {
+pub fn send_entry(reply: ReplyEntry, entry: NodeEntry) {
+    send_cached_entry(reply, (entry, None));
+}
+
+/// A concurrent `stat` of cached attributes can read the inode number of this reply. An alias has none cached.
+pub fn send_cached_entry(
+    reply: ReplyEntry, ((node, attributes), ttl): (NodeEntry, Option<NameTtl>),
+) {
     let file_attr = FileAttr {
-        ino,
+        ino: match node.0 == attributes.inode.0 {
+            true => INodeNo(attributes.inode.to_number()),
+            false => node,
+        },
         ..to_file_attr(&attributes)
     };
-    reply.entry(&TTL, &file_attr, GENERATION);
+    let duration = ttl.as_ref().map_or(Duration::ZERO, |_| NameTtl::DURATION);
+    send_entry_reply(reply, node, &file_attr, [duration, Duration::ZERO]);
 }
 
 pub fn send_buffers(reply: ReplyData, buffers: Vec<Bytes>) {
@@ -83,11 +92,15 @@ pub fn send_listing(
 }
 
 pub fn send_attributes(reply: ReplyAttr, attributes: Attributes) {
+    send_cached_attributes(reply, (attributes, Duration::ZERO));
+}
+
+pub fn send_cached_attributes(reply: ReplyAttr, (attributes, ttl): (Attributes, Duration)) {
     let file_attr = FileAttr {
         ino: INodeNo(attributes.inode.to_number()),
         ..to_file_attr(&attributes)
     };
-    reply.attr(&TTL, &file_attr);
+    reply.attr(&ttl, &file_attr);
 }
 
 pub fn send_statistics(reply: ReplyStatfs, statistics: SpaceStatistics) {
@@ -111,5 +124,6 @@ pub fn send_statistics(reply: ReplyStatfs, statistics: SpaceStatistics) {
 pub fn send_created_file(
     reply: ReplyCreate, (attributes, (handle, flags)): (Attributes, (FileHandle, FopenFlags)),
 ) {
-    reply.created(&TTL, &to_file_attr(&attributes), GENERATION, handle, flags);
+    let file_attr = to_file_attr(&attributes);
+    reply.created(&Duration::ZERO, &file_attr, GENERATION, handle, flags);
 }

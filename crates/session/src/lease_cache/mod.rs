@@ -8,6 +8,8 @@
 //!   mutation removes them, and no reply that overlapped it is cached.
 //! - A file's attributes are cached only while the entry is with which they were leased.
 
+mod watches;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +26,7 @@ use shinglefs_protocol::lease::{
 use shinglefs_protocol::{InodeId, ShardId};
 use tokio::time::Instant;
 
+pub use self::watches::Watcher;
 use crate::OpenHandle;
 use crate::change_clock::{ChangeClock, LogicalTime};
 
@@ -86,6 +89,8 @@ struct Record {
     duration: Duration,
     /// When the latest reply about `value` arrived.
     reply_time: Instant,
+    /// See `watches`.
+    use_count: u8,
     value: Value,
 }
 
@@ -104,6 +109,7 @@ pub(crate) struct LeaseCache {
     records: FxHashMap<CacheKey, Record>,
     weight: usize,
     max_weight: usize,
+    watcher: Watcher,
 }
 
 impl LeaseCache {
@@ -115,6 +121,7 @@ impl LeaseCache {
             records: FxHashMap::default(),
             weight: 0,
             max_weight: MAX_WEIGHT,
+            watcher: Box::new(|_| ()),
         }
     }
 
@@ -202,9 +209,10 @@ impl LeaseCache {
     }
 
     fn remove_record(&mut self, key: CacheKey) {
-        let Some(record) = self.records.remove(&key) else {
+        let Some(mut record) = self.records.remove(&key) else {
             return;
         };
+        record.end_watch(&self.watcher);
         self.weight -= record.value.get_weight();
         let leases = self.get_shard(record.shard);
         match record.value {
@@ -219,16 +227,19 @@ impl LeaseCache {
 
     /// Returns a value that may be used now.
     fn find_value(&mut self, key: CacheKey) -> Option<&mut Value> {
+        Some(&mut self.find_record(key, Duration::ZERO)?.value)
+    }
+
+    /// Returns a record that may be used for `min_duration` more, unless it is recalled.
+    fn find_record(&mut self, key: CacheKey, min_duration: Duration) -> Option<&mut Record> {
         let record = self.records.get_mut(&key)?;
         let renewal_time = self.shards.get(&record.shard)?.renewal_time?;
         let renewal_duration = record.value.get_renewal_duration();
-        let is_valid = self
-            .environment
-            .is_lease_valid(renewal_time, renewal_duration)
-            && self
-                .environment
-                .is_lease_valid(record.start_time, record.duration);
-        is_valid.then_some(&mut record.value)
+        let is_valid = |start_time, duration: Duration| {
+            (self.environment).is_lease_valid(start_time, duration.saturating_sub(min_duration))
+        };
+        (is_valid(renewal_time, renewal_duration) && is_valid(record.start_time, record.duration))
+            .then_some(record)
     }
 
     /// Replaces a record. If `is_continued` accepts the old value, the records that depend on it stay.
@@ -243,6 +254,13 @@ impl LeaseCache {
             self.remove_record(key);
             self.weight += value.get_weight();
         }
+        let use_count = self.records.get_mut(&key).map_or(0, |old| {
+            if matches!((&old.value, &value), (Value::Inode(old), Value::Inode(new)) if old != new)
+            {
+                old.end_watch(&self.watcher);
+            }
+            old.use_count
+        });
         let LeaseRequest {
             shard, start_time, ..
         } = request;
@@ -253,6 +271,7 @@ impl LeaseCache {
                 start_time,
                 duration,
                 reply_time: Instant::now(),
+                use_count,
                 value,
             },
         );
@@ -337,7 +356,12 @@ impl LeaseCache {
     /// Records the times and the link count that a mutation returned for its parent. Without a lease
     /// they still override those of an older reply.
     pub fn refresh_parent(&mut self, attributes: Attributes) {
-        let record = self.records.get_mut(&CacheKey::for_inode(attributes.inode));
+        let mut record = self.records.get_mut(&CacheKey::for_inode(attributes.inode));
+        if let Some(record) = &mut record
+            && !matches!(record.value, Value::Inode(cached) if cached == attributes)
+        {
+            record.end_watch(&self.watcher);
+        }
         match record {
             Some(Record {
                 value: Value::Inode(cached),

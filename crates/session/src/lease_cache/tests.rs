@@ -190,3 +190,62 @@ async fn later_reply_replaces_times_from_faster_clock() {
     let actual = cache.find_attributes(CHILD.inode).unwrap();
     assert_eq!(actual, create_attributes(0o755, 0));
 }
+
+/// Returns a cache that watches the entry and the attributes of `CHILD`, and the inodes that its watcher gets.
+fn create_watching_cache() -> (LeaseCache, std::sync::mpsc::Receiver<InodeId>) {
+    let (mut cache, (sender, receiver)) = (create_cache(), std::sync::mpsc::channel());
+    cache.set_watcher(Box::new(move |inode| sender.send(inode).unwrap()));
+    lease_entry(&mut cache);
+    for _ in 0..watches::MIN_USE_COUNT {
+        assert!(!cache.watch_attributes(&create_attributes(0o755, 0), Duration::ZERO));
+    }
+    assert_eq!(Vec::from_iter(receiver.try_iter()), [CHILD.inode]);
+    assert!(cache.watch_entry((ROOT, &NAME), CHILD.inode, Duration::ZERO));
+    (cache, receiver)
+}
+
+#[tokio::test(start_paused = true)]
+async fn watcher_runs_for_each_end_or_change_of_a_watched_lease() {
+    let both = vec![ROOT, CHILD.inode, CHILD.inode];
+    let cases: [(fn(&mut LeaseCache), _); 6] = [
+        (
+            |cache| cache.apply_recalls(SHARD, &create_recalls(1, 0, 1)),
+            both.clone(),
+        ),
+        (
+            |cache| cache.apply_recalls(SHARD, &create_recalls(2, 0, 0)),
+            both.clone(),
+        ),
+        (
+            |cache| cache.begin_mutation(&[CacheKey::for_entry(ROOT, &NAME)]),
+            both,
+        ),
+        (
+            |cache| cache.refresh_parent(create_attributes(0o755, 1)),
+            vec![CHILD.inode],
+        ),
+        (
+            |cache| cache.refresh_parent(create_attributes(0o755, 0)),
+            vec![],
+        ),
+        (lease_entry, vec![]),
+    ];
+    for (index, (change, expected)) in cases.into_iter().enumerate() {
+        let (mut cache, receiver) = create_watching_cache();
+        change(&mut cache);
+        let mut actual = Vec::from_iter(receiver.try_iter());
+        actual.sort();
+        assert_eq!(actual, expected, "case {index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_is_refused_for_other_attributes_and_beyond_the_renewal() {
+    let (mut cache, _receiver) = create_watching_cache();
+    let half = DIRECTORY_RENEWAL_DURATION / 2;
+    assert!(cache.watch_attributes(&create_attributes(0o755, 0), half));
+    assert!(!cache.watch_attributes(&create_attributes(0o700, 0), half));
+    advance(half).await;
+    assert!(!cache.watch_attributes(&create_attributes(0o755, 0), half));
+    assert!(!cache.watch_entry((ROOT, &NAME), CHILD.inode, half));
+}

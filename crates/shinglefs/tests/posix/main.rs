@@ -18,6 +18,7 @@ mod permissions;
 mod renames;
 mod scheduling;
 mod stalls;
+mod ttls;
 mod writes;
 
 use std::process::ExitCode;
@@ -30,10 +31,13 @@ use fixture::{CLUSTER_VARIABLE, Fixture, Workspace};
 type TestFunction = fn(&Workspace) -> anyhow::Result<()>;
 
 /// These act as other users or use the real-time scheduling policy, so only root can run them.
-const ROOT_TESTS: [&str; 3] = [
+const ROOT_TESTS: [&str; 6] = [
     "namespace::permissions_apply_on_other_mount",
     "scheduling::seek_to_end_sees_growth_although_older_reply_is_applied_late",
     "scheduling::growth_does_not_wait_for_preempted_reader",
+    "scheduling::late_reply_does_not_cache_old_attributes",
+    "scheduling::late_reply_does_not_cache_old_name",
+    "ttls::cached_access_ends_with_change_of_acl",
 ];
 
 macro_rules! list_tests {
@@ -114,6 +118,16 @@ fn main() -> ExitCode {
         scheduling: [
             seek_to_end_sees_growth_although_older_reply_is_applied_late,
             growth_does_not_wait_for_preempted_reader,
+            late_reply_does_not_cache_old_attributes,
+            late_reply_does_not_cache_old_name,
+        ],
+        ttls: [
+            cached_name_ends_with_rename_or_removal,
+            local_rename_does_not_carry_ttl_to_new_name,
+            cached_attributes_follow_each_change,
+            cached_access_ends_with_change_of_acl,
+            lookup_keeps_inode_number_of_cached_directory,
+            moved_file_opens_in_cached_directory,
         ],
         namespace: [
             open_never_fails_during_rename_over,

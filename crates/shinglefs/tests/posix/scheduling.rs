@@ -1,20 +1,25 @@
 //! Threads that wait for a CPU inside a system call. These tests need two CPUs, and the
 //! permission to use the real-time policy.
 
-use std::fs::File;
+use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use rustix::fs::AtFlags;
+use rustix::io::Errno;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
-use crate::fixture::{Workspace, run_threads, wait_until};
+use crate::fixture::{Workspace, get_errno, run_threads, wait_until};
+use crate::ttls::{cache_path, wait_until_cached};
 
 /// Below the time after which the kernel gives other threads a share of the CPU.
 const STARVATION_DURATION: Duration = Duration::from_millis(600);
+/// Above the mount's TTL for directories.
+const TTL_DURATION: Duration = Duration::from_millis(50);
 
 fn pin_thread(cpu_index: usize) -> Result<()> {
     let mut cpus = CpuSet::new();
@@ -152,4 +157,75 @@ fn grow_file_beside_preempted_reader(workspace: &Workspace) -> Result<bool> {
         }
     })?;
     Ok(times[1] < times[0])
+}
+
+/// Runs `prepare` and then `call` in a thread that gets the first reply to `call` before `change`, and
+/// applies it afterwards. Returns the result of a second `call`.
+fn call_after_late_reply<T: Send>(
+    workspace: &Workspace,
+    prepare: impl Fn() -> Result<()> + Sync,
+    call: impl Fn() -> T + Sync,
+    change: impl Fn() -> io::Result<()> + Sync,
+) -> Result<T> {
+    let (cpu_index, mount) = (sched_getcpu(), &workspace.mounts[0]);
+    let ([paused, resumed, changed], worker) = ([(); 3].map(|()| Barrier::new(2)), mount.get_pid());
+    let mut results = run_threads(3, |index| match index {
+        0 => {
+            let result = pin_thread(cpu_index).and_then(|()| prepare());
+            rustix::process::kill_process(worker, rustix::process::Signal::STOP)?;
+            paused.wait();
+            std::thread::sleep(Duration::from_millis(2));
+            call();
+            changed.wait();
+            result.map(|()| Some(call()))
+        }
+        1 => {
+            paused.wait();
+            std::thread::sleep(Duration::from_millis(50));
+            let resume = || {
+                resumed.wait();
+                mount.resume_process()
+            };
+            occupy_cpu(cpu_index, resume).map(|_| None)
+        }
+        _ => {
+            avoid_cpu(cpu_index)?;
+            resumed.wait();
+            std::thread::sleep(Duration::from_millis(100));
+            let result = change();
+            changed.wait();
+            Ok(result.map(|()| None)?)
+        }
+    })?;
+    Ok(results.remove(0).expect("the first thread has a result"))
+}
+
+pub fn late_reply_does_not_cache_old_attributes(workspace: &Workspace) -> Result<()> {
+    let directory = File::open(workspace.get_path(0, "a"))?;
+    let prepare = || {
+        wait_until_cached(|| Ok(directory.metadata().map(drop)?))?;
+        std::thread::sleep(TTL_DURATION);
+        Ok(())
+    };
+    let change = || fs::set_permissions(workspace.get_path(2, "a"), Permissions::from_mode(0o700));
+    let actual = call_after_late_reply(workspace, prepare, || directory.metadata(), change)??;
+    assert_eq!(actual.permissions().mode() & 0o777, 0o700);
+    Ok(())
+}
+
+pub fn late_reply_does_not_cache_old_name(workspace: &Workspace) -> Result<()> {
+    let [old_path, new_path] = ["a/old", "a/new"].map(|name| workspace.get_path(2, name));
+    fs::create_dir(&old_path)?;
+    let parent = File::open(workspace.get_path(0, "a"))?;
+    // The first request of the call then is the lookup.
+    let prepare = || {
+        cache_path(&workspace.get_path(0, "a/old"))?;
+        std::thread::sleep(TTL_DURATION);
+        wait_until_cached(|| Ok(parent.metadata().map(drop)?))
+    };
+    let call = || get_errno(rustix::fs::statat(&parent, "old", AtFlags::empty()));
+    let change = || fs::rename(&old_path, &new_path);
+    let actual = call_after_late_reply(workspace, prepare, call, change)?;
+    assert_eq!(actual, Some(Errno::NOENT));
+    Ok(())
 }

@@ -38,7 +38,7 @@ One drive in virtual time (`crates/storage/tests/drive_service/sharing.rs`): the
 - **The drives' shares would protect a checkpoint.** Both users write to the same open segments, and a zone takes appends in the order of their grants. So the allocator
   now grants by user. **That is not measured yet either.**
 - **One virtual start tag would do for a user that is overdue.** A burst had moved it far ahead, and a read at weight 1 waited 12.8 s. The overdue tag now has its own sequence.
-- **The user with the least service should get the burst.** A sustained writer's allowance returned while another user's burst ran, and it then interrupted that. The user with the most allowance left now goes first.
+- **The user with the least service should get the burst.** A sustained writer's allowance returned while another user's burst ran, and it then interrupted that. Serving the user with the most allowance left first still cut that burst from 0.8 to 0.7 s. Other users' allowances now do not return during a burst.
 
 ## Not built
 

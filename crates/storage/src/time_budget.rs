@@ -32,6 +32,13 @@ impl TimeBudget {
         self.full_time <= now + self.fill_time
     }
 
+    /// Makes the bucket earn nothing for `duration` from `start`.
+    pub fn pause_refill(&mut self, start: Instant, duration: Duration) {
+        if self.full_time > start {
+            self.full_time += duration;
+        }
+    }
+
     pub fn charge_time(&mut self, start: Instant, drive_time: Duration) {
         // Time that is used while the bucket is empty leaves no more debt than one batch.
         self.full_time =

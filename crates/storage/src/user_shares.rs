@@ -148,6 +148,12 @@ impl UserShares {
             account.burst_budgets[kind as usize].charge_time(start, weighted_time);
             if is_burst {
                 self.burst_budgets[kind as usize].charge_time(start, drive_time);
+                // A sustained load would otherwise earn an allowance by waiting, and interrupt this burst.
+                for (uid, account) in &mut self.accounts {
+                    if *uid != get_uid(demand.owner) {
+                        account.burst_budgets[kind as usize].pause_refill(start, drive_time);
+                    }
+                }
             }
         }
     }

@@ -53,3 +53,8 @@ All rows have an `st_blksize` of 128 KiB. Empty files keep 1 MiB, for their writ
 
 The node widens short reads, not the mount: only the node knows how much of a column is written, and its cache serves all mounts. A cold `tar c` of 2,000
 imported files takes 79 drive reads and 1.15 s of drive time.
+
+## Two slow drives of one node
+
+A change of timing took the restore beside two nodes that are 400 times slower from under 2 s to 2.02 s. Its trace had five rounds of 0.35 s, each of which found further slow drives.
+A mount that finds two slow drives of a node now avoids all of that node's for 2 s. Seed 1 then took 1.39 s, and seeds 2 to 5 took 1.31, 1.16, 2.04 and 1.16 s. Seed 4 is not traced.

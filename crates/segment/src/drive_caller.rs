@@ -117,7 +117,7 @@ impl DriveCaller {
             Ok(Ok((seconds_per_byte, _))) => {
                 delays.record_reply(node);
                 if threshold.is_some_and(|threshold| seconds_per_byte > threshold) {
-                    delays.record_slow_drive(drive);
+                    delays.record_slow_probe(node, drive);
                 }
             }
             // The read gets the same error.

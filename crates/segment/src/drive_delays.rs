@@ -65,6 +65,10 @@ pub(crate) struct DriveDelays {
     reply_times: BTreeMap<NodeId, Instant>,
     /// The delay of all drives of a node, and when it expires.
     suspected_nodes: BTreeMap<NodeId, (Delay, Instant)>,
+    /// The drive of each node that a probe has last found slow.
+    last_slow_drives: BTreeMap<NodeId, DriveId>,
+    /// Until when all drives of a node count as slow, because two of them are.
+    slow_nodes: BTreeMap<NodeId, Instant>,
 }
 
 impl DriveDelays {
@@ -88,8 +92,12 @@ impl DriveDelays {
             let is_cause_remote = !is_link_saturated && map.can_avoid_nodes(node_count);
             (delay == Delay::Unavailable || is_cause_remote).then_some(delay)
         });
-        let is_slow = usage.slow_drives.contains(&drive)
-            || (self.drives.get(&drive)).is_some_and(|record| record.slow_end_time > Some(now));
+        let is_node_slow = (map.drives.get(&drive))
+            .and_then(|info| self.slow_nodes.get(&info.node))
+            .is_some_and(|end_time| now < *end_time)
+            && map.can_avoid_nodes(self.slow_nodes.values().filter(|end| now < **end).count());
+        let is_slow =
+            usage.slow_drives.contains(&drive) || self.is_found_slow(drive, now) || is_node_slow;
         node_delay
             .or(is_slow.then_some(Delay::Slow))
             .or(is_link_saturated.then_some(SATURATED_LINK_DELAY))
@@ -114,6 +122,19 @@ impl DriveDelays {
     pub(crate) fn record_slow_drive(&mut self, drive: DriveId) {
         self.drives.entry(drive).or_default().slow_end_time =
             Some(Instant::now() + SUSPICION_DURATION);
+    }
+
+    fn is_found_slow(&self, drive: DriveId, now: Instant) -> bool {
+        (self.drives.get(&drive)).is_some_and(|record| record.slow_end_time > Some(now))
+    }
+
+    /// Finding a slow drive delays a read by about 0.3 s, which the node's further drives should not repeat.
+    pub(crate) fn record_slow_probe(&mut self, node: NodeId, drive: DriveId) {
+        let (now, previous) = (Instant::now(), self.last_slow_drives.insert(node, drive));
+        if previous.is_some_and(|other| other != drive && self.is_found_slow(other, now)) {
+            self.slow_nodes.insert(node, now + SUSPICION_DURATION);
+        }
+        self.record_slow_drive(drive);
     }
 
     pub(crate) fn record_reply(&mut self, node: NodeId) {

@@ -36,3 +36,5 @@ The last two rows are the price. The benchmark's last pattern now reads a header
 
 In the simulator, five selective patterns cost 0.94 to 1.03 times one request for each call. The first version of that test compared with one request
 for each range and cell, and gave 0.93 to 2.28. That reference needs the length of a range before its first call: exact reads of 1 MiB are themselves at twice it.
+
+The test of the backoff first closed each file in the same instant as its last read. That cancelled the prefetches before they were sent, so it measured no waste. With a pause before the close, a user's first three heads of files cost 4.9, 3.8 and 0.5 times the exact reads.

@@ -14,7 +14,7 @@ const FILE_LENGTH: usize = 256;
 const SEEK_SECONDS: f64 = 0.012;
 const UNIT_SECONDS: f64 = (1 << 20) as f64 / 200e6;
 
-/// Returns the drive time of reads that did not come from the probes of idle drives, and the time until the close.
+/// Returns the drive time of reads that did not come from the probes of idle drives, and the time of all calls.
 fn measure_reads(cluster: &mut Cluster, name: usize, ranges: Vec<Range<usize>>) -> (f64, f64) {
     let sum_seconds = |cluster: &Cluster| -> f64 {
         let drives = cluster
@@ -40,8 +40,11 @@ fn measure_reads(cluster: &mut Cluster, name: usize, ranges: Vec<Range<usize>>) 
             let content = file.read(offset as u64, READ_BYTES).await.unwrap().concat();
             assert!(content == expected[offset..][..READ_BYTES]);
         }
+        let duration = start_time.elapsed();
+        // An immediate close would cancel the last prefetches before they are sent.
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
         file.close().await.unwrap();
-        start_time.elapsed()
+        duration
     });
     cluster.run_for(std::time::Duration::from_secs(1));
     (

@@ -1,0 +1,51 @@
+# TTLs in the kernel
+
+## Problem
+
+With TTLs of zero, each directory of a path cost a `LOOKUP` and a `GETATTR`. A warm Python import took 3.4 times as long as on a local disk.
+TTLs had been removed because the kernel counts one from when the caller next runs ([K5](bugs/K5-old-directory-name-resolves.md)).
+
+## What the kernel offers
+
+This is from its behavior and from memory of its source. The tests in `posix/scheduling.rs` confirm the first two rows.
+
+| Notification | Lock | A reply that is applied later |
+|---|---|---|
+| Invalidate attributes | None | Is ignored |
+| Expire a name | The parent's, exclusively | Sets the TTL again |
+| Invalidate a name, or raise the epoch | The same; none | Is harmless. But the kernel also detaches mounts below the directory, and `getcwd` fails there |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Long TTLs, and expiry of the name before the acknowledgement | Rejected. A create holds the parent's lock while its shard may wait for that acknowledgement, and a late reply undoes the expiry |
+| Short TTLs, and the acknowledgement after their end | Rejected. Each rename of a busy directory waits for 1,500 mounts' TTLs, and a starved thread still outlasts the shard's timeout |
+| **Short TTLs, and the parent's attributes as a gate** | Chosen |
+
+The kernel checks a directory's permissions before it uses any name in it. So a recall only invalidates attributes, which cannot block, and is acknowledged at once.
+The next walk then sends a `GETATTR`, which the mount holds until the outdated name's TTL has ended. That TTL counts from evidence that its thread has run: its next request, or its state in `/proc`.
+The shard's protocol is unchanged, so no change waits longer than before, whatever the number of mounts.
+
+A TTL of 16 ms already removes nearly all requests for the directories of a busy path. A longer one would lengthen the wait after a rename, and shorten the margin to the lease's end.
+A directory gets TTLs after eight uses without a change, so one in which a checkpoint creates files gets none.
+
+Files get none, unless they are [sealed](sealed-trees.md). Their renewal lasts 50 ms, which leaves no margin, and a longer one would let a paused mount delay each commit to a file that it has looked up.
+
+## What relied on a request for each step
+
+| Mechanism | Now |
+|---|---|
+| Two lookups without a `GETATTR` between them are a rename (K65) | In a cached directory, the mount also asks `/proc`, or else tests the directory's lock. A directory's cached name counts as a first lookup |
+| `..` follows another mount's move | A directory's attributes also depend on the lease of its name |
+| A loopback call detects its arrival by a `GETATTR` | It suspends that directory's TTL |
+| `st_ino` comes from a `GETATTR`, because fuser's reply to a lookup has the node id there | A concurrent `stat` could read that number, so the mount encodes the reply itself |
+| The kernel drops an ACL before each check | One invalidation precedes the first TTL under a lease |
+
+## A new worker
+
+The leases of names and attributes belong to a mount id and not to a session, so `ReplaceSessions` ends none. The shard waits them out as for a silent mount, and each TTL ends before that.
+
+## What remains
+
+FUSE has no absolute expiry, so only a running worker can cancel a late reply. K450 needs a reply and the worker to be delayed together beyond the lease: by 110 to 470 ms, depending on the age of its renewal.

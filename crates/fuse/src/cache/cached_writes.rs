@@ -40,6 +40,8 @@ pub struct RacingRequests {
 #[derive(Default)]
 struct State {
     write_backs: VecDeque<(u64, Range<u64>)>,
+    /// Their parts without a refill, which so have the bytes of the write in progress.
+    current_write_backs: VecDeque<(u64, Range<u64>)>,
     /// The fills that have followed an invalidation, each with `invalidation_count` at that time.
     refills: VecDeque<(u64, Range<u64>)>,
     invalidation_count: u64,
@@ -53,6 +55,15 @@ fn add_request(requests: &mut VecDeque<(u64, Range<u64>)>, id: u64, range: Range
         requests.pop_front();
     }
     requests.push_back((id, range));
+}
+
+/// Returns the parts of `range` in the `requests` that the kernel has sent after the write `id`.
+fn list_later_ranges(
+    requests: &VecDeque<(u64, Range<u64>)>, id: RequestId, range: &Range<u64>,
+) -> Vec<Range<u64>> {
+    (requests.iter().filter(|(other_id, _)| *other_id > id.0))
+        .filter_map(|(_, other)| intersect_ranges(other, range))
+        .collect()
 }
 
 impl State {
@@ -80,7 +91,12 @@ impl State {
 impl RacingRequests {
     /// Call it before the write-back begins in the client.
     pub fn record_write_back(&self, id: RequestId, range: Range<u64>) {
-        add_request(&mut self.state.lock().write_backs, id.0, range);
+        let state = &mut *self.state.lock();
+        let refills = state.refills.iter().map(|(_, refill)| refill);
+        for gap in RangeSet::from_iter(refills.filter_map(round_to_pages)).gaps(&range) {
+            add_request(&mut state.current_write_backs, id.0, gap);
+        }
+        add_request(&mut state.write_backs, id.0, range);
     }
 
     /// Call it before the fill begins in the client.
@@ -105,10 +121,12 @@ impl RacingRequests {
 
     /// Returns the parts of `range` that the kernel has written back after it sent the write `id`.
     fn list_written_ranges(&self, id: RequestId, range: &Range<u64>) -> Vec<Range<u64>> {
-        (self.state.lock().write_backs.iter())
-            .filter(|(other_id, _)| *other_id > id.0)
-            .filter_map(|(_, other)| intersect_ranges(other, range))
-            .collect()
+        list_later_ranges(&self.state.lock().write_backs, id, range)
+    }
+
+    /// Returns those of them that had the bytes of that write, or later stores.
+    fn list_newer_ranges(&self, id: RequestId, range: &Range<u64>) -> Vec<Range<u64>> {
+        list_later_ranges(&self.state.lock().current_write_backs, id, range)
     }
 
     /// Returns the part of `range` whose pages may have been filled after the write was copied.
@@ -163,7 +181,7 @@ impl<'a> CachedWrite<'a> {
     /// Returns the bytes to write for the `data` of the request `id`.
     pub fn prepare_data(&self, id: RequestId, mut data: Bytes) -> Bytes {
         let requests = &self.open.cache.racing_requests;
-        for range in requests.list_written_ranges(id, &self.range) {
+        for range in requests.list_newer_ranges(id, &self.range) {
             let mut newer_data = Vec::from(data);
             (self.open.file).read_bases(range.start, &mut newer_data[self.get_indexes(&range)]);
             data = newer_data.into();
@@ -301,7 +319,20 @@ mod tests {
         for (id, range) in [(2, 0..10), (6, 10..20), (8, 20..30)] {
             requests.record_write_back(RequestId(id), range);
         }
-        let actual = requests.list_written_ranges(RequestId(4), &(5..25));
+        let actual = requests.list_newer_ranges(RequestId(4), &(5..25));
         assert_eq!(actual, [10..20, 20..25]);
+    }
+
+    #[test]
+    fn write_back_of_refilled_page_replaces_no_bytes_of_write() {
+        let requests = Arc::<RacingRequests>::default();
+        let page_bytes = rustix::param::page_size() as u64;
+        let range = 0..3 * page_bytes;
+        drop(requests.record_invalidation(range.clone()));
+        requests.record_fill(page_bytes..2 * page_bytes);
+        requests.record_write_back(RequestId(6), range.clone());
+        drop(requests.record_invalidation(range.clone()));
+        let actual = requests.list_newer_ranges(RequestId(4), &range);
+        assert_eq!(actual, [0..page_bytes, 2 * page_bytes..range.end]);
     }
 }

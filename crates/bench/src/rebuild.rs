@@ -24,7 +24,7 @@ const DEPLOYMENT_DRIVE_BYTES: f64 = 17e12;
 const MIN_PARTICIPATION: f64 = 0.8;
 const MAX_NODE_TRAFFIC_RATIO: f64 = 2.0;
 /// The share of any 10 s that a drive may spend on repair that is not urgent.
-const REPAIR_BUDGET: f64 = 0.3;
+const REPAIR_BUDGET: f64 = 0.6;
 
 #[derive(Debug, clap::Args)]
 pub struct RebuildArguments {
@@ -333,7 +333,7 @@ pub fn run_rebuild(arguments: &RebuildArguments) -> Result<Report> {
     report.add_row(
         "busiest drive",
         format!(
-            "{:.1}% of its time on repair in the worst 10 s; budget of 30% {}",
+            "{:.1}% of its time on repair in the worst 10 s; budget of 60% {}",
             100.0 * summary.max_drive_time_share,
             format_verdict(summary.max_drive_time_share <= REPAIR_BUDGET)
         ),
@@ -345,7 +345,7 @@ pub fn run_rebuild(arguments: &RebuildArguments) -> Result<Report> {
         let hours = DEPLOYMENT_DRIVE_BYTES / (drive_rate * (DEPLOYMENT_DRIVE_COUNT - 1.0)) / 3600.0;
         report.add_row(
             "extrapolation",
-            format!("{hours:.2} h for 17 TB among 1,840 drives, at the same rate per drive"),
+            format!("{hours:.2} h for 17 TB among 1,840 drives and {:.1} h for a node, at the same rate per drive", 23.0 * hours * 80.0 / 79.0),
         );
         report.add_field("extrapolated_hours_per_17_tb", hours);
     }

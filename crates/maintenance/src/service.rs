@@ -44,8 +44,8 @@ impl Default for MaintenanceConfig {
     fn default() -> Self {
         Self {
             cleaner_memory_bytes: 1 << 30,
-            // 14 ordinary rebuilds, which is one for every two drives of a node with 28.
-            repair_memory_bytes: 1536 << 20,
+            // Eight steps of ordinary rebuilds, which is one for every three drives of a node with 24.
+            repair_memory_bytes: 1792 << 20,
             // A tenth of 100 GbE.
             repair_bytes_per_second: 1_250_000_000,
             // At most 243 TB a year on a 20 TB drive.

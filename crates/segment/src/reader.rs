@@ -39,6 +39,9 @@ const MIN_BYPASS_DELAY: Duration = Duration::from_millis(800);
 const MIN_URGENT_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const BYPASS_DELAY_FACTOR: u32 = 2;
 const BYPASSES_PER_READ: f64 = 0.02;
+/// Only a read that returns within this time adds to that budget. Its drive had next to no queue. If
+/// all drives have one, the k reads of a decode only lengthen them.
+const MAX_UNQUEUED_LATENCY: Duration = Duration::from_millis(150);
 const MAX_BYPASS_BURST: f64 = 6.0;
 /// The hedged reads of a process total at most this many full cells. Each adds k times its bytes to a
 /// link whose saturation may not be known yet.
@@ -344,8 +347,8 @@ impl SegmentReader {
             })
         };
         if range.is_direct_read_allowed && !self.try_bypass_drive(layout, range) {
-            self.bypass_budget.record_request();
-            let deadline = Instant::now() + range.slack;
+            let start_time = Instant::now();
+            let deadline = start_time + range.slack;
             let hedge = async {
                 // A prefetch leaves half of its slack to the decode.
                 sleep(CHECK_INTERVAL.max(range.slack / 2)).await;
@@ -383,7 +386,12 @@ impl SegmentReader {
             tokio::select! {
                 biased;
                 result = self.fetch_blocks(layout, range.column, range) => match result.map(verify) {
-                    Ok(Some(bytes)) => return Ok(bytes),
+                    Ok(Some(bytes)) => {
+                        if start_time.elapsed() <= MAX_UNQUEUED_LATENCY {
+                            self.bypass_budget.record_request();
+                        }
+                        return Ok(bytes);
+                    }
                     Ok(None) => self.report_suspect(layout, range.column, range),
                     Err(FetchError::Erasure(_)) => {}
                     Err(FetchError::UnknownVersion(error)) => return Err(error.into()),

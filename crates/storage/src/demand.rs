@@ -3,15 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::drive::{IoClass, URGENT_READ_SLACK};
 use shinglefs_protocol::share::Requester;
 use tokio::time::Instant;
 
 use crate::scheduler::CLASS_COUNT;
 use crate::state::Job;
 
-/// Covers a batch of appends and the reads that become due at about the same time.
-const READ_DEADLINE_MARGIN: Duration = Duration::from_millis(300);
 /// Well below the mounts' request timeout of 15 s, which a low weight must not cause.
 const MAX_WEIGHTED_WAIT: Duration = Duration::from_secs(6);
 
@@ -33,9 +31,11 @@ pub(crate) struct Demand {
     pub owner: Owner,
     /// Indexed by [`IoClass`].
     pub has_job: [bool; CLASS_COUNT],
-    /// The same, without prefetches that are not needed soon.
-    pub has_due_job: [bool; CLASS_COUNT],
+    /// The time until the first job of each class is needed. It is positive only for prefetches.
+    pub min_slacks: [Duration; CLASS_COUNT],
     pub has_urgent_read: bool,
+    /// Whether a read had a deadline that was not urgent, as those of a paced reader have.
+    pub has_prefetch: bool,
     /// Whether a job has waited for [`MAX_WEIGHTED_WAIT`].
     pub is_overdue: bool,
 }
@@ -43,6 +43,10 @@ pub(crate) struct Demand {
 impl Demand {
     pub fn has_job(&self, class: IoClass) -> bool {
         self.has_job[class as usize]
+    }
+
+    pub fn has_due_job(&self, class: IoClass, margin: Duration) -> bool {
+        self.has_job(class) && self.min_slacks[class as usize] <= margin
     }
 }
 
@@ -69,17 +73,21 @@ pub(crate) fn list_demands(queues: &[VecDeque<Job>; CLASS_COUNT], now: Instant) 
             demand.owner = std::cmp::max_by_key(demand.owner, job.owner(), |owner| {
                 owner.map(|user| user.weight)
             });
-            demand.has_job[class] = true;
-            let (queue_time, is_due) = match job {
+            let (queue_time, slack) = match job {
                 Job::Read(read) => {
-                    demand.has_urgent_read |=
-                        class == IoClass::Read as usize && read.is_urgent(now);
-                    let is_due = read.deadline <= now + READ_DEADLINE_MARGIN;
-                    (read.deadline - read.slack, is_due)
+                    if class == IoClass::Read as usize {
+                        demand.has_urgent_read |= read.is_urgent(now);
+                        demand.has_prefetch |= read.slack >= URGENT_READ_SLACK;
+                    }
+                    (read.deadline - read.slack, read.deadline - now)
                 }
-                Job::Mutation(mutation) => (mutation.queue_time, true),
+                Job::Mutation(mutation) => (mutation.queue_time, Duration::ZERO),
             };
-            demand.has_due_job[class] |= is_due;
+            if !std::mem::replace(&mut demand.has_job[class], true)
+                || slack < demand.min_slacks[class]
+            {
+                demand.min_slacks[class] = slack;
+            }
             demand.is_overdue |= now >= queue_time + MAX_WEIGHTED_WAIT;
         }
     }

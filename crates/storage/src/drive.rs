@@ -58,7 +58,8 @@ impl Default for DriveConfig {
     fn default() -> Self {
         Self {
             read_cache: ReadCache::default(),
-            max_repair_share: 0.3,
+            // A node of 23 drives among 80 needs an average of a quarter to be rebuilt in 12 h.
+            max_repair_share: 0.6,
             hang_timeout: Duration::from_secs(90),
             min_reserved_zone_count: 2,
             start_id: 0,

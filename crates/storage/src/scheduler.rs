@@ -32,6 +32,14 @@ const CLASSES: [IoClass; CLASS_COUNT] = [
 /// Of the write classes, against 1 for all other classes together.
 const BULK_WEIGHT: f64 = 3.0;
 const WRITE_WEIGHT: f64 = 3.0;
+/// Of prefetches in that group, while no bulk append is queued. Paced readers need over a quarter of
+/// the drives' time, and a burst that lasts for minutes must leave it to them.
+const PREFETCH_WEIGHT: f64 = WRITE_WEIGHT;
+/// Prefetches that are needed later yield to bulk appends. It covers a batch of appends and the reads
+/// that become due at about the same time.
+const BULK_DEADLINE_MARGIN: Duration = Duration::from_millis(300);
+/// The same for sustained appends and repair. It covers a reader's wait while those continue.
+const SUSTAINED_DEADLINE_MARGIN: Duration = Duration::from_millis(1500);
 /// The other classes. Repair takes 8% of the time from saturating readers.
 const CLASS_WEIGHTS: [f64; OTHER_CLASS_COUNT] = [64.0, 128.0, 5.5, 24.0, 1.0];
 /// A longer batch was a stall of the drive, which is not the fault of its class.
@@ -40,7 +48,7 @@ const MAX_CHARGE: Duration = Duration::from_secs(1);
 /// of a 10 s window, and the credit.
 const REPAIR_PACING_FACTOR: f64 = 0.9;
 /// How far repair may fall behind its pace and still catch up.
-const MAX_REPAIR_CREDIT: Duration = Duration::from_millis(200);
+const MAX_REPAIR_CREDIT: Duration = Duration::from_millis(600);
 /// A burst yields to other writes once in this time. Their two seeks and flush cost it a sixth of the drive.
 const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(130);
 
@@ -135,14 +143,18 @@ impl Scheduler {
             return Decision::Serve(turn);
         }
         let demand = *(self.users.find_next(competitors.iter())).expect("there is a competitor");
-        // While bulk appends are queued, a prefetch is due only shortly before its reader needs it.
-        let has_bulk_job = demand.has_job(IoClass::Bulk) || system.has_job(IoClass::Bulk);
-        let is_queued = |class| {
-            [&demand, system].iter().any(|demand| match has_bulk_job {
-                true => demand.has_due_job[class as usize],
-                false => demand.has_job(class),
-            })
+        let has_job = |class| demand.has_job(class) || system.has_job(class);
+        let margin = if has_job(IoClass::Bulk) {
+            BULK_DEADLINE_MARGIN
+        } else if has_job(IoClass::Write)
+            || has_job(IoClass::Repair) && self.repair_budget.is_available(now)
+        {
+            SUSTAINED_DEADLINE_MARGIN
+        } else {
+            Duration::MAX
         };
+        let is_queued =
+            |class| demand.has_due_job(class, margin) || system.has_due_job(class, margin);
         match self.choose_class(is_queued, now) {
             Some(class) => Decision::Serve(Turn {
                 class,
@@ -216,7 +228,12 @@ impl Scheduler {
     ) {
         let (class, drive_time) = (turn.class, drive_time.min(MAX_CHARGE));
         let group = WRITE_CLASS_COUNT.min(class as usize);
-        self.groups.charge_queue(group, drive_time);
+        let is_prefetch = class == IoClass::Read && turn.demand.has_prefetch;
+        let weight = match is_prefetch && !turn.demand.has_job(IoClass::Bulk) {
+            true => PREFETCH_WEIGHT,
+            false => 1.0,
+        };
+        self.groups.charge_queue(group, drive_time.div_f64(weight));
         if let Some(index) = (class as usize).checked_sub(WRITE_CLASS_COUNT) {
             self.classes.charge_queue(index, drive_time);
         }
@@ -246,11 +263,9 @@ mod tests {
     const BATCH_TIME: Duration = Duration::from_millis(10);
 
     fn create_demand(owner: Owner, is_queued: impl Fn(IoClass) -> bool) -> Demand {
-        let has_job = CLASSES.map(is_queued);
         Demand {
             owner,
-            has_job,
-            has_due_job: has_job,
+            has_job: CLASSES.map(is_queued),
             ..Demand::default()
         }
     }

@@ -10,9 +10,12 @@ use shinglefs_storage::DriveService;
 
 use super::Worker;
 
+/// The largest transfer of a drive. It saves half of the seeks, which are a quarter of a cell's time.
+const REPAIR_STEP_CELL_COUNT: u32 = 2;
+
 impl Worker {
-    /// Appends only blocks that passed their writer's hashes (I9), and placeholders. Each cell is
-    /// appended while the next one is read, so a task holds one cell outside the memory budget.
+    /// Appends only blocks that passed their writer's hashes (I9), and placeholders. Each step is
+    /// appended while the next one is read, so a task holds one step outside the memory budget.
     /// The zone stays open: the shard finishes it, unless its segment takes further stripes.
     pub async fn rebuild_column(
         &self,
@@ -28,9 +31,13 @@ impl Worker {
             class,
         } = request;
         let cell_block_count = self.cluster.get_map().parameters.max_cell_block_count();
+        let step_block_count = match class {
+            IoClass::Repair => REPAIR_STEP_CELL_COUNT * cell_block_count,
+            _ => cell_block_count,
+        };
         let source_count = usize::from(layout.data_column_count());
-        let append_cell = async |cell: Option<(u32, Bytes)>| {
-            let Some((first_block, blocks)) = cell else {
+        let append_step = async |step: Option<(u32, Bytes)>| {
+            let Some((first_block, blocks)) = step else {
                 return Ok(());
             };
             let append = AppendBlocks {
@@ -41,9 +48,9 @@ impl Worker {
             };
             drive.append_blocks(append, blocks).await
         };
-        let (mut previous_cell, mut loss) = (None, ColumnLoss::default());
-        for first_block in (0..block_count).step_by(cell_block_count as usize) {
-            let block_count = cell_block_count.min(block_count - first_block);
+        let (mut previous_step, mut loss) = (None, ColumnLoss::default());
+        for first_block in (0..block_count).step_by(step_block_count as usize) {
+            let block_count = step_block_count.min(block_count - first_block);
             let length_bytes = block_count as usize * BLOCK_SIZE_BYTES;
             if class == IoClass::Repair {
                 self.repair_bandwidth
@@ -59,12 +66,12 @@ impl Worker {
                 .await;
             let range = first_block..first_block + block_count;
             let read = self.salvage_column(&layout, column, range, class, is_decoded);
-            let ((), (blocks, cell_loss)) =
-                try_join(append_cell(previous_cell.take()), read).await?;
-            loss.append_loss(cell_loss);
-            previous_cell = Some((first_block, blocks));
+            let ((), (blocks, step_loss)) =
+                try_join(append_step(previous_step.take()), read).await?;
+            loss.append_loss(step_loss);
+            previous_step = Some((first_block, blocks));
         }
-        append_cell(previous_cell).await?;
+        append_step(previous_step).await?;
         Ok(loss)
     }
 }

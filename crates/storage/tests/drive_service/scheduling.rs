@@ -1,5 +1,6 @@
 //! Batching, caching and the division of drive time. Times are those of the model, on paused time.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -213,7 +214,16 @@ async fn write_burst_takes_three_quarters_of_drive_and_delays_reads_little() {
 
 #[tokio::test(start_paused = true)]
 async fn repair_stays_within_budget_in_every_window() {
-    let fixture = Fixture::start().await;
+    let config = DriveConfig {
+        max_repair_share: 0.3,
+        ..DriveConfig::default()
+    };
+    verify_repair_windows(config, 2.5..=3.0).await;
+    verify_repair_windows(DriveConfig::default(), 5.0..=6.0).await;
+}
+
+async fn verify_repair_windows(config: DriveConfig, expected_seconds: RangeInclusive<f64>) {
+    let fixture = Fixture::start_with(0, config).await;
     let location = fixture.write_column(1, 128).await;
     let (mut samples, mut latencies) = (Vec::new(), Vec::new());
     let sample_repair_time = async {
@@ -227,8 +237,65 @@ async fn repair_stays_within_budget_in_every_window() {
     assert!(timeout(Duration::from_secs(30), both).await.is_err());
     for window in samples.windows(101) {
         let seconds = window[100] - window[0];
-        assert!((2.5..=3.0).contains(&seconds), "{seconds}");
+        assert!(expected_seconds.contains(&seconds), "{seconds}");
     }
+}
+
+/// Prefetches cells at 40% of the drive's time for 20 s, and returns the latest one's lateness.
+async fn measure_prefetch_lateness(fixture: &Fixture, location: ColumnLocation) -> Duration {
+    let slack = Duration::from_secs(2);
+    let prefetches = (0..150).map(async |index| {
+        sleep(Duration::from_millis(135) * index).await;
+        let request = ReadBlocks {
+            location,
+            first_block: index % 15 * 2 * CELL_BLOCK_COUNT,
+            block_count: CELL_BLOCK_COUNT,
+            class: IoClass::Read,
+            slack,
+        };
+        let deadline = Instant::now() + slack;
+        fixture.drive.read_blocks(request).await.unwrap();
+        deadline.elapsed()
+    });
+    join_all(prefetches).await.into_iter().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn paced_prefetches_are_on_time_beside_sustained_writes() {
+    let fixture = start_with_cache(0).await;
+    let source = fixture.write_column(1, 1000).await;
+    let write_for_ever = async {
+        for allocation in 2.. {
+            let location = fixture.write_column(allocation, 1000).await;
+            fixture.finish_column(location).await.unwrap();
+        }
+    };
+    let lateness = tokio::select! {
+        lateness = measure_prefetch_lateness(&fixture, source) => lateness,
+        () = write_for_ever => unreachable!(),
+    };
+    assert_eq!(lateness, Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_goes_before_prefetches_that_are_needed_much_later() {
+    let fixture = start_with_cache(0).await;
+    let location = fixture.write_column(1, 1000).await;
+    let read_cell = async |index: u32, class, slack| {
+        let request = ReadBlocks {
+            location,
+            first_block: index * 2 * CELL_BLOCK_COUNT,
+            block_count: CELL_BLOCK_COUNT,
+            class,
+            slack,
+        };
+        fixture.drive.read_blocks(request).await.unwrap();
+        Instant::now()
+    };
+    let prefetches = (0..8).map(|index| read_cell(index, IoClass::Read, MAX_READ_SLACK));
+    let repairs = (8..12).map(|index| read_cell(index, IoClass::Repair, Duration::ZERO));
+    let (prefetch_times, repair_times) = tokio::join!(join_all(prefetches), join_all(repairs));
+    assert!(repair_times.iter().max() < prefetch_times.iter().min());
 }
 
 /// Returns the time that the append took.

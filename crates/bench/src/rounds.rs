@@ -31,6 +31,10 @@ pub struct RoundArguments {
     #[arg(long = "shape", value_name = "SHAPES", value_delimiter = ',')]
     #[arg(default_value = "standard")]
     shapes: Vec<Shape>,
+    /// Save only this share of each shape's bytes, for a model with too few writable segments
+    #[arg(long, value_name = "PERCENT", default_value_t = 100)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=100))]
+    size_percent: u8,
     /// Seed of the first round's random shape and faults; each further round adds 1 [default: random]
     #[arg(long, value_name = "NUMBER")]
     seed: Option<u32>,
@@ -128,6 +132,7 @@ struct Series<'a, O> {
     round_count: usize,
     interval: Duration,
     first_seed: u64,
+    size_percent: u8,
     faults: &'a FaultArguments,
     faulty_rounds: Vec<usize>,
 }
@@ -145,8 +150,11 @@ pub fn run_shapes<O: Operation>(
     let mut extra_bytes = 0;
     for &shape in shapes {
         settings.reserve_saver_mounts(shape.get_mount_factor());
-        let sizes_bytes = (seed..seed + round_count as u64)
-            .map(|seed| Workload::new(shape, &settings, seed).size_bytes());
+        let sizes_bytes = (seed..seed + round_count as u64).map(|seed| {
+            Workload::new(shape, &settings, seed)
+                .reduce_sizes(arguments.size_percent)
+                .size_bytes()
+        });
         extra_bytes = sizes_bytes.fold(extra_bytes, u64::max);
     }
     let mut retained_count = count_reserved_checkpoints(round_count);
@@ -173,6 +181,7 @@ pub fn run_shapes<O: Operation>(
         round_count,
         interval: (arguments.interval).unwrap_or(harness.settings.get_default_interval()),
         first_seed,
+        size_percent: arguments.size_percent,
         faults: &arguments.faults,
         faulty_rounds,
     };
@@ -193,13 +202,17 @@ pub fn run_shapes<O: Operation>(
 }
 
 impl<O: Operation> Series<'_, O> {
+    fn create_workload(&self, shape: Shape, seed: u64) -> Workload {
+        Workload::new(shape, &self.harness.settings, seed).reduce_sizes(self.size_percent)
+    }
+
     /// Returns the shape's part of the report, and its summary in one line.
     fn measure_shape(&self, store: &mut CheckpointStore, shape: Shape) -> Result<(Report, String)> {
         let (harness, settings) = (self.harness, &self.harness.settings);
         let mut report = Report::with_title(String::new(), false);
         let description = match shape {
             Shape::Random => shape.to_string(),
-            _ => format!("{shape}: {}", Workload::new(shape, settings, 0)),
+            _ => format!("{shape}: {}", self.create_workload(shape, 0)),
         };
         report.add_row("shape", description);
         report.add_field("shape", shape);
@@ -242,7 +255,7 @@ impl<O: Operation> Series<'_, O> {
     ) -> Result<Vec<RoundRecord<O::Times>>> {
         let (harness, count) = (self.harness, self.round_count);
         let seeds = self.first_seed..self.first_seed + count as u64;
-        let create_workload = |seed| Workload::new(shape, &harness.settings, seed);
+        let create_workload = |seed| self.create_workload(shape, seed);
         let total_bytes = seeds.clone().map(|seed| create_workload(seed).size_bytes());
         let progress = Progress::new(&shape.to_string(), total_bytes.sum());
         let mut sampler = IntervalSampler::start(harness)?;

@@ -234,6 +234,14 @@ impl Workload {
         }
     }
 
+    /// Gives each rank `percent` of its bytes.
+    pub fn reduce_sizes(mut self, percent: u8) -> Self {
+        for rank in self.jobs.iter_mut().flat_map(|job| &mut job.ranks) {
+            rank.size_bytes = rank.size_bytes * u64::from(percent) / 100;
+        }
+        self
+    }
+
     pub fn size_bytes(&self) -> u64 {
         self.jobs.iter().map(Job::size_bytes).sum()
     }

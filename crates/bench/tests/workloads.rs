@@ -270,11 +270,11 @@ fn job_start_reads_every_pattern_and_reports_a_failing_program() {
 fn hosts_restore_every_byte_of_the_largest_shapes() {
     let directory = tempfile::tempdir().unwrap();
     let [report, _] = run_on_two_hosts(
-        "restore --restores 1 --slices 3 --shape many-jobs,405b,all-hosts",
+        "restore --restores 1 --slices 3 --size-percent 50 --shape many-jobs,405b,all-hosts",
         directory.path(),
     );
     for (index, factor) in [16.0, 44.08, 150.0].into_iter().enumerate() {
         let size_bytes = report["shapes"][index]["restores"][0]["size_bytes"].as_f64();
-        assert!((size_bytes.unwrap() / (4.0 * 20001.0) - factor).abs() < 0.01);
+        assert!((size_bytes.unwrap() / (2.0 * 20001.0) - factor).abs() < 0.01);
     }
 }

@@ -42,10 +42,16 @@ Files get none, unless they are [sealed](sealed-trees.md). Their renewal lasts 5
 | `st_ino` comes from a `GETATTR`, because fuser's reply to a lookup has the node id there | A concurrent `stat` could read that number, so the mount encodes the reply itself |
 | The kernel drops an ACL before each check | One invalidation precedes the first TTL under a lease |
 
+## Attributes are not cached by default
+
+The first version (53be5eb8) also gave attributes a TTL. FUSE has no absolute expiry, so only a running worker can cancel a late reply. If the worker and that reply were both delayed beyond the lease, by 110 to 470 ms,
+calls could see the old directory for one TTL. A pause must not cost a right answer, so that became the setting `cache_directory_attributes`.
+
+Names alone are exact under any pause, because each step still waits for the worker's `GETATTR`. They save half of the requests of a path.
+
+Waiting for each holder's acknowledgement or session end would also close the window. It was rejected for unsealed directories: a dead mount would delay the rename of a checkpoint's directory by 30 s. An unseal does wait so.
+There the window needs a stop that outlasts the mount's session, or one in the first 0.5 s of a new leader.
+
 ## A new worker
 
-The leases of names and attributes belong to a mount id and not to a session, so `ReplaceSessions` ends none. The shard waits them out as for a silent mount, and each TTL ends before that.
-
-## What remains
-
-FUSE has no absolute expiry, so only a running worker can cancel a late reply. K450 needs a reply and the worker to be delayed together beyond the lease: by 110 to 470 ms, depending on the age of its renewal.
+The leases of names and attributes belong to a mount id and not to a session, so `ReplaceSessions` ends none. Each TTL has a record in shared memory until it has ended. A successor invalidates those attributes, and gates those names.

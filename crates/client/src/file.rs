@@ -50,6 +50,7 @@ impl Client {
         if let Some(open_inode) = &open_inode
             && let Some(leased) = self.leases().find_attributes(inode)
             && leased == open_inode.get_cached_attributes()
+            && !leased.is_sealed()
         {
             // An open inode keeps its lifetime.
             let (inode, id) = self.register_handle(
@@ -60,10 +61,21 @@ impl Client {
             );
             return Ok(File::new(inode, id, access));
         }
+        if access == Access::ReadOnly
+            && let Some((handle, attributes)) = self.state.sessions.try_open_sealed(inode)
+        {
+            // The first read fetches the extents, unless the kernel has the pages.
+            let (inode, id) = self.register_handle(handle, attributes, Lifetime::default(), access);
+            inode.extent_cache.lock().observe_attributes(attributes);
+            return Ok(File::new(inode, id, access));
+        }
         let commit_count = open_inode
             .as_ref()
             .map(|inode| inode.buffer.get_commit_count());
         let (handle, page) = self.state.sessions.open_file(inode).await?;
+        if access == Access::ReadWrite && page.attributes.is_sealed() {
+            return Err(FileError::Sealed.into());
+        }
         let is_unwritten = {
             let table = self.state.open_inodes.lock();
             table.write_clock.is_unchanged(&inode, write_clock_time)
@@ -201,6 +213,7 @@ impl File {
         position: WritePosition,
         length_bytes: u64,
     ) -> Result<AdmittedWrite<'_>> {
+        self.check_seal().await?;
         Ok(AdmittedWrite {
             _charge: self.prepare_write(position, length_bytes).await?,
             buffer: &self.buffer,
@@ -218,6 +231,7 @@ impl File {
         self.check_write(position, length_bytes as u64)?;
         self.inode.confirm_locks().await?;
         let _lease = self.lease_write(position, length_bytes as u64, None).await;
+        self.check_seal().await?;
         let _charge = self.prepare_write(position, length_bytes as u64).await?;
         write().await
     }
@@ -232,6 +246,9 @@ impl File {
             return None;
         }
         let _lease = self.try_lease_write(position, data.len() as u64, None)?;
+        if self.buffer.may_be_sealed() {
+            return None;
+        }
         let _charge = self.inode.try_take_credit(data.len() as u64)?;
         (self
             .inode
@@ -422,6 +439,20 @@ impl File {
             .admit_call(length_bytes)
             .await;
         self.inode.admit_write(position, length_bytes).await
+    }
+
+    /// Call it under the lease of a write. A store cannot fail, so the shard refuses its commit instead.
+    async fn check_seal(&self) -> Result<()> {
+        if self.buffer.may_be_sealed() {
+            if Box::pin(self.inode.client.get_attributes(self.inode.id))
+                .await?
+                .is_sealed()
+            {
+                return Err(FileError::Sealed.into());
+            }
+            self.buffer.record_unseal();
+        }
+        Ok(())
     }
 
     fn check_write(&self, position: WritePosition, length_bytes: u64) -> Result<()> {

@@ -75,7 +75,7 @@ impl EntryAttributes {
         Ok(Self {
             default_acl: client.get_acl(&mut inode, AclKind::Default).await?,
             access_acl: client.get_acl(&mut inode, AclKind::Access).await?,
-            mode: inode.mode,
+            mode: inode.get_mode_bits(),
             uid: inode.uid,
             gid: inode.gid,
             access_time: Some(inode.access_time),

@@ -144,7 +144,7 @@ impl EntryWriter {
         expected: &EntryAttributes,
     ) -> Result<bool> {
         if existing.modification_time != expected.modification_time
-            || (existing.mode, existing.uid, existing.gid)
+            || (existing.get_mode_bits(), existing.uid, existing.gid)
                 != (expected.mode, expected.uid, expected.gid)
         {
             return Ok(false);

@@ -217,6 +217,7 @@ impl MetadataService {
         self.add_change::<CommitWrites>(router, Change::CommitWrites);
         self.add_change::<SetXattr>(router, Change::SetXattr);
         self.add_mutation(router, ShardLeader::set_lock);
+        self.add_mutation(router, ShardLeader::change_seals);
 
         self.add_route(router, ShardLeader::grant_stripe);
         self.add_route(router, ShardLeader::report_grants);

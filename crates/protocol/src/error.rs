@@ -172,4 +172,6 @@ pub enum FileError {
     CrossesQuotaTrees,
     #[error("the entry or its permissions have changed since the caller checked them")]
     PreconditionFailed,
+    #[error("the inode is in a sealed tree")]
+    Sealed,
 }

@@ -84,7 +84,7 @@ pub enum FileKind {
 pub struct Attributes {
     pub inode: InodeId,
     pub kind: FileKind,
-    /// Permission, setuid, setgid and sticky bits.
+    /// [`Self::get_mode_bits`], and [`crate::seal::SEALED_BIT`].
     pub mode: u16,
     pub uid: u32,
     pub gid: u32,
@@ -111,7 +111,7 @@ impl Attributes {
 
     /// Root stands in for the owner [`QUOTA_EXEMPT_UID`], whose inodes the kernel refuses to change or remove.
     pub fn permissions(&self) -> Permissions {
-        let Self { mode, uid, gid, .. } = *self;
+        let (mode, Self { uid, gid, .. }) = (self.get_mode_bits(), *self);
         let uid = if uid == QUOTA_EXEMPT_UID { 0 } else { uid };
         Permissions { mode, uid, gid }
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::range_lease::{EventBatch, EventCursor};
+use crate::seal::SealEpoch;
 use crate::{InodeId, ShardId, define_queries};
 
 /// How long a renewal lets a mount use its leases, counted from when it sent the request.
@@ -22,11 +23,18 @@ pub const DIRECTORY_LEASE_MARGIN: Duration = Duration::from_millis(60);
 pub const POLL_HOLD_TIME: Duration =
     DIRECTORY_RENEWAL_DURATION.saturating_add(DIRECTORY_LEASE_MARGIN);
 
+/// How much longer a shard keeps a lease of [`CacheKey::SEALS`]. Only an acknowledgement or the end of the
+/// holder's session ends it sooner, because a stopped mount cannot invalidate its kernel's attributes.
+pub const SEAL_LEASE_MARGIN: Duration = crate::session::SESSION_TIMEOUT;
+
 /// The hash of what a lease covers. A collision causes a needless recall, and nothing worse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CacheKey(u64);
 
 impl CacheKey {
+    /// All sealed inodes of a shard, with their entries.
+    pub const SEALS: Self = Self(0);
+
     /// The target of a name, or its absence.
     pub fn for_entry(parent: InodeId, name: &[u8]) -> Self {
         let seed = XxHash3_64::oneshot(&parent.0.to_le_bytes());
@@ -87,6 +95,8 @@ pub struct Leased<T> {
     /// Counted from when the request was sent. `None` if `value` is not leased.
     pub duration: Option<Duration>,
     pub recalls: Recalls,
+    /// If set, the lease is that of [`CacheKey::SEALS`], and `value` holds while the shard has this epoch.
+    pub seal_epoch: Option<SealEpoch>,
 }
 
 /// Acknowledges recalls, and waits for one that a change needs acknowledged. It is no renewal.

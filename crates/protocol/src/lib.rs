@@ -21,6 +21,7 @@ pub mod maintenance;
 pub mod quota;
 pub mod range_lease;
 mod request;
+pub mod seal;
 pub mod segment;
 pub mod session;
 pub mod share;

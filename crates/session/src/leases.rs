@@ -113,6 +113,11 @@ impl Leases {
         (self.holder.cache.lock()).watch_entry(location, inode, duration)
     }
 
+    /// Whether an unseal must wait for this mount before `inode` can change.
+    pub fn has_seal_lease(&self, inode: InodeId) -> bool {
+        self.holder.cache.lock().has_seal_lease(inode)
+    }
+
     /// Counts a use of `attributes`. Returns whether they are watched, and leased for `duration` more.
     pub fn watch_attributes(&self, attributes: &Attributes, duration: Duration) -> bool {
         (self.holder.cache.lock()).watch_attributes(attributes, duration)
@@ -165,6 +170,10 @@ impl Leases {
             Ok(FoundEntry { target, attributes })
         })
         .await?
+    }
+
+    pub(crate) fn has_opened_file(&self, inode: InodeId) -> bool {
+        self.holder.cache.lock().has_opened_file(inode)
     }
 
     pub(crate) fn take_opened_file(&self, inode: InodeId) -> Option<(OpenHandle, ExtentPage)> {

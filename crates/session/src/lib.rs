@@ -27,7 +27,9 @@ use parking_lot::Mutex;
 use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::activity::wait_history::WaitKind;
 use shinglefs_protocol::credit::{Account, Balance};
-use shinglefs_protocol::file::{CreateInode, CreateLeasedFile, CreatedFile, ExtentPage, OpenFile};
+use shinglefs_protocol::file::{
+    Attributes, CreateInode, CreateLeasedFile, CreatedFile, ExtentPage, OpenFile,
+};
 use shinglefs_protocol::lookups::Location;
 use shinglefs_protocol::session::{
     CloseSession, Mutation, SESSION_TIMEOUT, SessionRequest, WORKER_MOUNT_ID,
@@ -274,6 +276,24 @@ impl Sessions {
         let handle = (link.get_session().filter(|_| is_open_expected))
             .map(|session| (session.id, link.handles.reserve_handle()));
         self.leases().fetch_entry(parent, name, handle).await
+    }
+
+    /// Opens a leased, sealed inode without a request. An unseal keeps the inode until keep-alives have
+    /// reported such handles.
+    pub fn try_open_sealed(&self, inode: InodeId) -> Option<(OpenHandle, Attributes)> {
+        let leases = self.leases();
+        (leases.find_attributes(inode))
+            .filter(|found| found.is_sealed() && !leases.has_opened_file(inode))?;
+        let link = self.get_link(inode.shard());
+        link.get_session()?;
+        let handle = link.handles.open(inode).0;
+        // The handle must precede the end of the lease.
+        Some((
+            handle,
+            leases
+                .find_attributes(inode)
+                .filter(Attributes::is_sealed)?,
+        ))
     }
 
     pub async fn open_file(&self, inode: InodeId) -> Result<(OpenHandle, ExtentPage)> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
-use shinglefs_tree::{Progress, copy_tree, measure_tree, remove_tree};
+use shinglefs_tree::{Progress, copy_tree, measure_tree, remove_tree, set_tree_seal};
 
 use crate::process::print_line;
 
@@ -20,6 +20,10 @@ pub enum TreeCommand {
         source: PathBuf,
         destination: PathBuf,
     },
+    /// Make a directory and all below it immutable on every mount, which also lets mounts cache them
+    Seal { path: PathBuf },
+    /// Make a sealed tree changeable again
+    Unseal { path: PathBuf },
     /// Count the files, directories and bytes of a tree
     Usage {
         path: PathBuf,
@@ -82,6 +86,14 @@ pub async fn run_tree(command: TreeCommand) -> Result<()> {
                 copy_tree(&source, &destination, report.clone()).await?;
                 let size = DecimalBytes(report.size_bytes.load(Relaxed));
                 format!("Copied or found unchanged {}, with {size}.", format_count())
+            }
+            TreeCommand::Seal { path } => {
+                set_tree_seal(&path, true, report.clone()).await?;
+                format!("Sealed {}.", format_count())
+            }
+            TreeCommand::Unseal { path } => {
+                set_tree_seal(&path, false, report.clone()).await?;
+                format!("Unsealed {}.", format_count())
             }
             TreeCommand::Usage { path, is_json } => {
                 match measure_tree(&path, report.clone()).await? {

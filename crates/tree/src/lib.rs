@@ -10,11 +10,13 @@ mod copy;
 mod copy_entry;
 mod directory;
 mod remove;
+mod seal;
 mod usage;
 mod walk;
 
 pub use copy::copy_tree;
 pub use remove::remove_tree;
+pub use seal::set_tree_seal;
 pub use usage::{Usage, measure_tree};
 
 /// Receives the results of a command as they occur, from any thread.

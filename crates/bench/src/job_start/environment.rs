@@ -1,4 +1,4 @@
-//! Times a program that starts from an installed environment: on a local disk, cold, warm, and on many mounts.
+//! Times a program that starts from an installed environment: on a local disk, cold, warm, on many mounts, and sealed.
 
 use std::path::Path;
 use std::process::Command;
@@ -34,5 +34,11 @@ pub fn measure_starts(meter: &mut Meter, install: &str, program: &str) -> Result
     meter.measure_step("other mounts start", || {
         let start_program = |index: usize| run_shell(program, &readers[index + 1]);
         run_threads(readers.len() - 1, &StopFlag::default(), start_program).map(|_| None)
-    })
+    })?;
+    let binary = std::env::current_exe()?;
+    let run_tree = |verb| run_command(Command::new(&binary).args(["tree", verb]).arg(&source));
+    meter.measure_step("seal", || run_tree("seal").map(|_| None))?;
+    run_shell(program, &readers[0])?;
+    meter.measure_step("sealed warm start", || run_shell(program, &readers[0]))?;
+    run_tree("unseal").map(drop)
 }

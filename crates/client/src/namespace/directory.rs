@@ -44,6 +44,9 @@ impl Client {
     /// Keeps `directory` on its shard, also after its removal, until the result is dropped. It also updates
     /// the cached times and link count, which no lease covers.
     pub async fn hold_directory(&self, directory: InodeId) -> Result<OpenHandle> {
+        if let Some((handle, _)) = self.state.sessions.try_open_sealed(directory) {
+            return Ok(handle);
+        }
         let (handle, page) = self.state.sessions.open_file(directory).await?;
         self.leases().refresh_parent(page.attributes);
         Ok(handle)

@@ -6,6 +6,7 @@ pub(crate) mod directory;
 pub(crate) mod directory_scans;
 pub(crate) mod name_predictor;
 pub(crate) mod publication;
+pub(crate) mod seals;
 
 use std::time::Duration;
 

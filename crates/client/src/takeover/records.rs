@@ -45,6 +45,7 @@ pub enum RecordKind {
     FileHandle = 6,
     DirectoryHandle = 7,
     LockHolder = 8,
+    Ttl = 21,
 }
 
 pub trait RecordValue: Serialize + DeserializeOwned {

@@ -55,6 +55,14 @@ impl RecentLookups {
     }
 }
 
+/// Returns `None` unless `/proc` shows a rename or a common other call. A 32-bit process has other numbers.
+async fn is_renaming(thread_id: u32) -> Option<bool> {
+    let thread = Caller::from_thread_id(thread_id)?;
+    let call = thread.read_system_call(LOCK_TIMEOUT).await?;
+    (call.is_rename() || call.is_query() || call.number == libc::SYS_openat)
+        .then(|| call.is_rename())
+}
+
 pub struct RenameDetector(pub NodeCalls);
 
 impl RenameDetector {
@@ -78,21 +86,29 @@ impl RenameDetector {
     pub async fn has_cached_source(
         &self, thread_id: u32, inode: InodeId, location: &Location,
     ) -> bool {
-        match self.0.ttls.find_other_name(inode, location) {
-            Some(source) => Box::pin(self.may_rename(thread_id, source.0, LOCK_TIMEOUT)).await,
-            None => false,
-        }
+        let Some((directory, _)) = self.0.ttls.find_other_name(inode, location) else {
+            return false;
+        };
+        let check_source = async {
+            let is_rename = is_renaming(thread_id).await;
+            if is_rename == Some(true) {
+                return true;
+            }
+            let is_locked = self.0.is_locked(directory, LOCK_TIMEOUT).await;
+            if is_locked != Some(true) {
+                self.0.ttls.set_cached_location(INodeNo(inode.0), None);
+            }
+            is_rename.or(is_locked).unwrap_or(true)
+        };
+        Box::pin(check_source).await
     }
 
     /// Whether the call of a thread may be a rename from `directory`, whose lock it then holds.
     async fn may_rename(&self, thread_id: u32, directory: INodeNo, lock_timeout: Duration) -> bool {
-        if let Some(thread) = Caller::from_thread_id(thread_id)
-            && let Some(call) = thread.read_system_call(LOCK_TIMEOUT).await
-            && (call.is_rename() || call.is_query() || call.number == libc::SYS_openat)
-        {
-            return call.is_rename();
+        match is_renaming(thread_id).await {
+            Some(is_rename) => is_rename,
+            None => (self.0.is_locked(directory, lock_timeout).await).unwrap_or(true),
         }
-        (self.0.is_locked(directory, lock_timeout).await).unwrap_or(true)
     }
 
     /// Records that a thread without an id has got `node` for `location`.

@@ -45,6 +45,8 @@ pub struct Node {
     pub unlocked_time: Instant,
     /// The removals of its present or former names whose callers may not have decremented the kernel's count.
     pub removal_count: u32,
+    /// Where a rename in progress may have found this directory without a `LOOKUP`.
+    pub cached_location: Option<Box<Location>>,
     /// It exists for a regular file.
     pub cache: Option<Arc<PageCache>>,
     /// A task that keeps the file alive on its shard.
@@ -206,6 +208,7 @@ impl Nodes {
             anonymous_lookups: Vec::new(),
             unlocked_time: Instant::now(),
             cache: (attributes.kind == FileKind::Regular).then(create_cache),
+            cached_location: None,
             hold: None,
             removal_count: 0,
             record: self.client.records().add_record(&value, [0; 3]),

@@ -1,26 +1,32 @@
-//! Lets the kernel cache the names and attributes of leased directories; see `journal/kernel-ttls.md`.
+//! Lets the kernel cache the names of leased directories, and the attributes of sealed inodes; see
+//! `journal/kernel-ttls.md`.
 //!
 //! The kernel counts a TTL from when the caller next runs. An invalidation of attributes takes no lock,
 //! and also cancels such a late reply. One of a name does neither, so the mount sends none. But the kernel
 //! checks a directory's attributes before it uses any name in it.
 //!
 //! Invariants:
+//! - Each TTL is recorded before its reply, so a successor continues these rules.
 //! - Attributes are invalidated when their lease ends, and at the nominal end of their TTL.
 //! - A directory's attributes have a TTL only under the leases of its own name, and of its names with a TTL.
 //! - While an outdated name may have a TTL, no request about its directory or its target is answered.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::time::{ClockId, clock_getres, clock_gettime};
-use shinglefs_client::Client;
+use serde::{Deserialize, Serialize};
+use shinglefs_client::{Client, InheritedRecords, Record, RecordKind, RecordValue};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 use tokio::time::{Instant, sleep};
 
+use crate::MountOptions;
 use crate::context::callers::Caller;
 use crate::expiring_map::ExpiringMap;
 use crate::inodes::aliases::Location;
@@ -54,11 +60,23 @@ struct CachedName {
     parent: InodeId,
     node: INodeNo,
     progress: Progress,
+    _record: Arc<Record>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RecordedTtl {
+    node: u64,
+    /// The parent node, the name and the thread. `None` for a TTL of attributes.
+    name: Option<(u64, Bytes, u32)>,
+}
+
+impl RecordValue for RecordedTtl {
+    const KIND: RecordKind = RecordKind::Ttl;
 }
 
 #[derive(Default)]
 struct State {
-    attribute_deadlines: FxHashMap<INodeNo, Instant>,
+    attribute_deadlines: FxHashMap<INodeNo, (Instant, Record)>,
     names: Vec<CachedName>,
     last_id: u64,
     /// The directories whose `GETATTR` a loopback call expects.
@@ -73,8 +91,7 @@ pub struct Ttls {
     state: Mutex<State>,
     /// The directories that a call in progress may have searched without a request.
     recent_directories: ExpiringMap<INodeNo, ()>,
-    /// Where a call in progress may have found each directory without a request.
-    recent_names: ExpiringMap<InodeId, Location>,
+    are_directory_attributes_cached: bool,
 }
 
 /// The TTL of a name. Drop it after the reply.
@@ -118,7 +135,9 @@ impl CachedName {
 }
 
 impl Ttls {
-    pub fn new(client: Client, kernel: Arc<Kernel>, nodes: Arc<Nodes>) -> Self {
+    pub fn new(
+        client: Client, kernel: Arc<Kernel>, nodes: Arc<Nodes>, options: &MountOptions,
+    ) -> Self {
         let (root, weak_kernel) = (nodes.get_inode(INodeNo::ROOT), Arc::downgrade(&kernel));
         client.leases().set_watcher(Box::new(move |inode| {
             let node = match inode == root {
@@ -133,8 +152,23 @@ impl Ttls {
             nodes,
             state: Mutex::default(),
             recent_directories: ExpiringMap::new(REVALIDATION_TIMEOUT),
-            recent_names: ExpiringMap::new(REVALIDATION_TIMEOUT),
+            are_directory_attributes_cached: options.are_directory_attributes_cached,
         }
+    }
+
+    /// Continues the TTLs of a predecessor. Call it before the first request is read.
+    pub fn adopt_records(self: &Arc<Self>, records: &InheritedRecords) -> io::Result<()> {
+        for (RecordedTtl { node, name }, _) in records.list_values()? {
+            let node = INodeNo(node);
+            match name.map(|(parent, name, id)| ((INodeNo(parent), name), id)) {
+                Some((location, thread_id)) => {
+                    let parent = self.nodes.get_inode(location.0);
+                    drop(self.add_name(thread_id, &location, parent, node));
+                }
+                None => invalidate_attributes(&self.kernel, node),
+            }
+        }
+        Ok(())
     }
 
     /// Returns `None` for an alias, which the watcher of the leases does not know.
@@ -159,12 +193,16 @@ impl Ttls {
 
     /// Returns the TTL for the reply to a `GETATTR` that has passed [`Self::wait_for_outdated_names`].
     pub fn grant_attributes(self: &Arc<Self>, node: INodeNo, attributes: &Attributes) -> Duration {
-        let is_cacheable = attributes.kind == FileKind::Directory
+        let is_directory = attributes.kind == FileKind::Directory;
+        let is_sealed = attributes.is_sealed()
+            && !self.client.is_writable(attributes.inode)
+            && self.client.leases().has_seal_lease(attributes.inode);
+        let is_cacheable = (is_sealed || is_directory && self.are_directory_attributes_cached)
             && self.find_inode(node) == Some(attributes.inode)
             && (self.client.leases()).watch_attributes(attributes, MIN_LEASE_TIME)
             && (self.nodes).access_permissions(node, |state| state.get_applied())
                 == Some(Some(attributes.permissions()))
-            && (node == INodeNo::ROOT || self.watch_location(node));
+            && (!is_directory || node == INodeNo::ROOT || self.watch_location(node));
         if !is_cacheable {
             return Duration::ZERO;
         }
@@ -175,25 +213,46 @@ impl Ttls {
         {
             return Duration::ZERO;
         }
-        (state.attribute_deadlines).insert(node, Instant::now() + TTL);
-        self.recent_directories.insert(node, ());
+        let value = RecordedTtl {
+            node: node.0,
+            name: None,
+        };
+        let record = self.client.records().add_record(&value, [0; 3]);
+        (state.attribute_deadlines).insert(node, (Instant::now() + TTL, record));
+        if is_directory {
+            self.recent_directories.insert(node, ());
+        }
         self.start_sweep(&mut state);
         TTL
     }
 
     /// Call it for the reply to a `LOOKUP` that confirms the kernel's dentry of `node`.
     pub fn grant_name(
-        self: &Arc<Self>, thread: Caller, location: &Location, node: INodeNo,
+        self: &Arc<Self>, thread_id: u32, location: &Location, node: INodeNo,
         attributes: &Attributes,
     ) -> Option<NameTtl> {
         let parent = self.find_inode(location.0)?;
         let is_cacheable = node.0 == attributes.inode.0
             && self.find_other_name(attributes.inode, location).is_none()
             && (self.client.leases()).watch_attributes(attributes, MIN_LEASE_TIME);
-        let mut state = is_cacheable.then(|| self.state.lock())?;
-        if state.names.len() >= MAX_NAME_COUNT || !self.watch_name(parent, &location.1, node) {
+        if !is_cacheable || self.state.lock().names.len() >= MAX_NAME_COUNT {
             return None;
         }
+        let ttl = self.add_name(thread_id, location, parent, node)?;
+        // From here on, either a recall invalidates the parent's attributes, or their next grant sees the name.
+        self.watch_name(parent, &location.1, node).then_some(ttl)
+    }
+
+    /// Returns `None` if the thread is unknown.
+    fn add_name(
+        self: &Arc<Self>, thread_id: u32, location: &Location, parent: InodeId, node: INodeNo,
+    ) -> Option<NameTtl> {
+        let progress = Progress::Unsent(Caller::from_thread_id(thread_id)?);
+        let name = Some((location.0.0, location.1.clone(), thread_id));
+        let record =
+            (self.client.records()).add_record(&RecordedTtl { node: node.0, name }, [0; 3]);
+        self.set_cached_location(node, Some(location));
+        let mut state = self.state.lock();
         state.last_id += 1;
         let (ttls, id) = (self.clone(), state.last_id);
         state.names.push(CachedName {
@@ -201,9 +260,9 @@ impl Ttls {
             location: location.clone(),
             parent,
             node,
-            progress: Progress::Unsent(thread),
+            progress,
+            _record: record.into(),
         });
-        self.recent_names.insert(attributes.inode, location.clone());
         self.start_sweep(&mut state);
         Some(NameTtl { ttls, id })
     }
@@ -271,11 +330,10 @@ impl Ttls {
         self.state.lock().names.retain(|name| name.node != node);
     }
 
-    /// Records that this mount has moved the directory `node`, and that its old name has no TTL.
-    pub fn record_move(&self, node: INodeNo, location: &Location) {
-        if self.recent_names.get(&InodeId(node.0)).is_some() {
-            self.recent_names.insert(InodeId(node.0), location.clone());
-        }
+    /// `None` says that no rename in progress has used a cached name of `node`, and that no later one can.
+    pub fn set_cached_location(&self, node: INodeNo, location: Option<&Location>) {
+        let location = location.cloned().map(Box::new);
+        (self.nodes).access_node(InodeId(node.0), |node| node.cached_location = location);
     }
 
     /// Whether a call in progress may have searched `directory` without a `GETATTR`.
@@ -285,7 +343,10 @@ impl Ttls {
 
     /// Returns another location at which a call in progress may have found `inode` without a `LOOKUP`.
     pub fn find_other_name(&self, inode: InodeId, location: &Location) -> Option<Location> {
-        (self.recent_names.get(&inode)).filter(|other| other != location)
+        let other = self
+            .nodes
+            .access_node(inode, |node| node.cached_location.clone())??;
+        (*other != *location).then_some(*other)
     }
 
     fn start_sweep(self: &Arc<Self>, state: &mut State) {
@@ -305,7 +366,8 @@ impl Ttls {
     /// Returns whether any TTL remains.
     fn sweep_ttls(self: &Arc<Self>) -> bool {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
-        for (node, _) in (state.attribute_deadlines).extract_if(|_, deadline| *deadline <= now) {
+        for (node, _) in (state.attribute_deadlines).extract_if(|_, (deadline, _)| *deadline <= now)
+        {
             invalidate_attributes(&self.kernel, node);
         }
         state.names.retain(|name| !name.has_ended());

@@ -66,7 +66,12 @@ impl Services {
             calls: NodeCalls {
                 kernel: kernel.clone(),
                 nodes: nodes.clone(),
-                ttls: Arc::new(Ttls::new(client.clone(), kernel.clone(), nodes.clone())),
+                ttls: Arc::new(Ttls::new(
+                    client.clone(),
+                    kernel.clone(),
+                    nodes.clone(),
+                    options,
+                )),
             },
         });
         let entries = Arc::new(Entries::new(permissions.clone()));

@@ -11,7 +11,8 @@ use shinglefs_client::NewInode;
 use shinglefs_protocol::batch::{
     EntryBatch, EntryChange, ListedEntry, ListedPage, count_fitting_entries,
 };
-use shinglefs_protocol::file::{CreateLink, DirectoryEntry, RemoveEntry};
+use shinglefs_protocol::file::{Attributes, CreateLink, DirectoryEntry, RemoveEntry};
+use shinglefs_protocol::seal::SealBatch;
 use shinglefs_protocol::session::MAX_PENDING_MUTATION_COUNT;
 use shinglefs_protocol::{Error, FileError, codec};
 use tokio::sync::Semaphore;
@@ -60,6 +61,43 @@ impl Batches<'_> {
             next_cookie,
         };
         Ok(codec::encode(&page).into())
+    }
+
+    /// Only the owner of an inode may change its seal.
+    pub async fn change_seals(
+        &self, requester: RequestContext, node: INodeNo, value: &[u8],
+    ) -> RequestResult<()> {
+        let PermissionChecker { client, nodes, .. } = self.0;
+        let batch = codec::decode::<SealBatch>(value).ok();
+        let batch = batch.filter(|batch| batch.directory == nodes.get_inode(node));
+        let SealBatch {
+            directory,
+            names,
+            is_sealed,
+        } = batch.ok_or(Errno::EINVAL)?;
+        let credentials = requester.read_credentials();
+        (self
+            .0
+            .check_current_access(&credentials, node, Access::EXEC_OK))
+        .await?;
+        let is_permitted = |found: &Attributes| credentials.may_act_as_owner(found.permissions());
+        let result = match names.is_empty() {
+            true => {
+                client
+                    .set_directory_seal(directory, is_sealed, is_permitted)
+                    .await
+            }
+            false => {
+                client
+                    .set_entry_seals(directory, &names, is_sealed, is_permitted)
+                    .await
+            }
+        };
+        match result {
+            // `EROFS` is the kernel's answer on a read-only mount.
+            Err(Error::File(FileError::Sealed)) => Err(Errno::EBUSY.into()),
+            result => Ok(result?),
+        }
     }
 
     pub async fn apply_batch(

@@ -13,7 +13,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::cache::size::InodeLock;
 use crate::context::RequestContext;
-use crate::context::callers::Caller;
 use crate::convert::{RequestResult, to_entry_error};
 use crate::expiring_map::ExpiringMap;
 use crate::inodes::aliases::Location;
@@ -172,9 +171,10 @@ impl Entries {
                 .await;
         }
         self.link_counts.hide_low_count(&attributes);
-        let ttl = Caller::from_thread_id(thread_id)
-            .filter(|_| attached_node == Some(node))
-            .and_then(|thread| self.ttls.grant_name(thread, &location, node, &attributes));
+        let ttl = (attached_node.filter(|attached| *attached == node)).and_then(|_| {
+            self.ttls
+                .grant_name(thread_id, &location, node, &attributes)
+        });
         let node = scopeguard::ScopeGuard::into_inner(lookup_guard);
         Ok(((node, attributes), ttl))
     }

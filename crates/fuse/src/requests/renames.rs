@@ -114,7 +114,7 @@ impl Publisher {
             if let Some(node) = node {
                 self.nodes.directories.write().move_node(node, new.clone());
                 self.entries.record_former_node(old.clone(), node);
-                self.entries.ttls.record_move(node, new);
+                self.entries.ttls.set_cached_location(node, None);
             }
         }
         Ok(())

@@ -8,6 +8,7 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::acl::AclKind;
 use shinglefs_protocol::batch::{BATCH_XATTR, LIST_XATTR_PREFIX};
 use shinglefs_protocol::file::{SetXattr, XattrPrecondition, is_xattr_supported};
+use shinglefs_protocol::seal::SEAL_XATTR;
 
 use crate::context::RequestContext;
 use crate::convert::RequestResult;
@@ -79,6 +80,10 @@ impl<'a> Xattrs<'a> {
         }
         if let Some(value) = value.as_ref().filter(|_| name == BATCH_XATTR) {
             return (Batches(self.permissions).apply_batch(self.requester, self.node, value)).await;
+        }
+        if let Some(value) = value.as_ref().filter(|_| name == SEAL_XATTR) {
+            return (Batches(self.permissions).change_seals(self.requester, self.node, value))
+                .await;
         }
         self.check_access(&name, Access::WRITE_OK).await?;
         let precondition = match flags {

@@ -12,6 +12,7 @@ use shinglefs_protocol::lease::{
 };
 use shinglefs_protocol::lookups::{Location, LookupResults, MAX_LOOKUP_COUNT};
 use shinglefs_protocol::range_lease::{EventBatch, LONG_POLL_HOLD_TIME};
+use shinglefs_protocol::seal::SealEpoch;
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{InodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
@@ -67,13 +68,29 @@ fn resolve_name(
 }
 
 impl ShardLeader {
+    /// If `is_sealed` accepts the value, one lease for all sealed inodes replaces the grants of `read`.
     fn read_and_grant<T>(
         &self,
         holder: LeaseHolder,
+        is_sealed: impl FnOnce(&ShardState, &T) -> bool,
         read: impl FnOnce(&mut SoftState, &ShardState) -> Result<(T, Vec<Grant>)>,
     ) -> Result<Leased<T>> {
-        self.leases
-            .read_and_grant(holder, || self.read_settled(read))
+        let mut seal_epoch = None;
+        let read = |soft: &mut SoftState, state: &ShardState| {
+            let (value, grants) = read(soft, state)?;
+            if !is_sealed(state, &value) {
+                return Ok((value, grants));
+            }
+            let (term, change_count) = (self.term, state.seal_change_count());
+            seal_epoch = Some(SealEpoch { term, change_count });
+            let (key, is_directory) = (CacheKey::SEALS, true);
+            Ok((value, vec![Grant { key, is_directory }]))
+        };
+        let reply = (self.leases).read_and_grant(holder, || self.read_settled(read))?;
+        Ok(Leased {
+            seal_epoch,
+            ..reply
+        })
     }
 
     pub(crate) async fn look_up(
@@ -83,12 +100,15 @@ impl ShardLeader {
         let (parent, name) = (request.parent, &request.name);
         self.synchronize_scope(ReadScope::Entry(parent, name))
             .await?;
-        self.read_and_grant(request.holder, |soft, state| {
+        let is_sealed = |state: &ShardState, response: &LookUpResponse| {
+            state.is_sealed(parent) && response.attributes.is_none_or(|target| target.is_sealed())
+        };
+        self.read_and_grant(request.holder, is_sealed, |soft, state| {
             let (mut response, grants) = resolve_name(state, parent, name)?;
             if let Some(((session, sequence), file)) = request.handle.zip(response.attributes)
                 && file.kind == FileKind::Regular
                 && file.size_bytes <= MAX_OPENED_FILE_BYTES
-                && file.is_leased_with_entry()
+                && (file.is_leased_with_entry() || file.is_sealed())
                 && !soft.handles.is_deleting(file.inode)
                 && state.get_mount_id(session).is_ok()
             {
@@ -105,7 +125,8 @@ impl ShardLeader {
     ) -> Result<Leased<Attributes>> {
         self.synchronize_scope(ReadScope::InodeAndEntries(inode))
             .await?;
-        self.read_and_grant(holder, |_, state| {
+        let is_sealed = |_: &ShardState, attributes: &Attributes| attributes.is_sealed();
+        self.read_and_grant(holder, is_sealed, |_, state| {
             let attributes = state.get_attributes(inode)?;
             let is_leased = attributes.kind == FileKind::Directory
                 && attributes.link_count > 0
@@ -123,7 +144,8 @@ impl ShardLeader {
     ) -> Result<Leased<DirectoryPage>> {
         let scope = ReadScope::InodeAndEntries(directory);
         self.synchronize_scope(scope).await?;
-        self.read_and_grant(holder, |_, state| {
+        let is_sealed = |state: &ShardState, _: &DirectoryPage| state.is_sealed(directory);
+        self.read_and_grant(holder, is_sealed, |_, state| {
             let page = state.read_directory(&ReadDirectory {
                 directory,
                 after_cookie: 0,

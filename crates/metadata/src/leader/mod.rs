@@ -30,6 +30,7 @@ mod quotas;
 mod range_leases;
 mod reads;
 mod resume;
+mod seals;
 mod sessions;
 mod trash;
 mod zone_tasks;

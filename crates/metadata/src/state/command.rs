@@ -10,6 +10,7 @@ use shinglefs_protocol::file::{
 };
 use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost, RecordLostBlocks};
 use shinglefs_protocol::maintenance::{NamespaceRepair, RelocateExtents, ReportDamagedColumn};
+use shinglefs_protocol::seal::ChangeSeals;
 use shinglefs_protocol::segment::{SegmentLayout, SegmentLease, Stream};
 use shinglefs_protocol::session::{RequestId, TermTime};
 use shinglefs_protocol::trash::RestoreEntry;
@@ -136,6 +137,7 @@ pub enum Change {
     ReleaseSegment(ReleaseSegment),
     /// Records a failure that the leader found, so that a duplicate cannot succeed later.
     Fail(Error),
+    ChangeSeals(ChangeSeals),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

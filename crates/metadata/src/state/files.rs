@@ -82,6 +82,7 @@ impl ShardState {
         is_lease_expired: bool,
     ) -> Result<Attributes, Refusal> {
         let attributes = self.get_attributes(request.inode)?;
+        self.check_unsealed(request.inode)?;
         let mut actual = attributes.permissions();
         if self.rules_version < RulesVersion::V5 {
             actual.uid = attributes.uid;
@@ -170,6 +171,7 @@ impl ShardState {
         request: &ChangeRange,
     ) -> Result<Attributes, FileError> {
         let file = self.get_regular_file(request.inode)?;
+        self.check_unsealed(request.inode)?;
         check_condition(request.length_bytes > 0, FileError::InvalidArgument)?;
         let end = get_range_end(request.offset, request.length_bytes)?;
         let is_extended = request.is_size_extended && end > file.size_bytes;
@@ -309,6 +311,7 @@ impl ShardState {
         update: &FileUpdate,
     ) -> Result<Attributes, FileError> {
         let file = self.get_regular_file(update.inode)?;
+        self.check_unsealed(update.inode)?;
         let mut size_bytes = file.size_bytes;
         let origin = ExtentOrigin {
             data_version: file.data_version + 1,
@@ -438,6 +441,7 @@ impl ShardState {
             precondition,
         } = request;
         let mut xattrs = self.get_xattrs(inode)?;
+        self.check_unsealed(inode)?;
         check_condition(
             !name.is_empty() && !name.contains(&0) && AclKind::from_xattr_name(&name).is_none(),
             FileError::InvalidArgument,

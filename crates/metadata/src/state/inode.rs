@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::acl::AclDigest;
 use shinglefs_protocol::file::{Attributes, FileKind, Timestamp};
+use shinglefs_protocol::seal::SEALED_BIT;
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{FileError, InodeId, ShardId, TreeId};
 
@@ -148,9 +149,13 @@ impl ShardState {
     }
 
     pub fn get_attributes(&self, inode: InodeId) -> Result<Attributes, FileError> {
-        Ok(self
-            .get_inode(inode)?
-            .to_attributes(inode, self.find_xattrs(inode)))
+        Ok(self.describe_inode(inode, self.get_inode(inode)?))
+    }
+
+    pub(super) fn describe_inode(&self, inode: InodeId, record: &Inode) -> Attributes {
+        let mut attributes = record.to_attributes(inode, self.find_xattrs(inode));
+        attributes.mode |= SEALED_BIT * u16::from(self.is_sealed(inode));
+        attributes
     }
 
     pub(super) fn create_root_directory(&mut self) {

@@ -13,7 +13,7 @@ use super::entries::{Entry, is_directory};
 use super::inode::{ANONYMOUS_BIT, WRITTEN_UNLINKED_BIT};
 use super::{Context, Refusal, RulesVersion, ShardState, check_condition};
 use crate::transaction::{
-    FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
+    FinishTransaction, LeaseKey, NewInode, PrepareTransaction, Step, TransactionId, Vote,
 };
 
 const MAX_INTENT_COUNT: usize = 16_384;
@@ -127,6 +127,15 @@ impl ShardState {
     }
 
     fn check_step(&self, step: &Step) -> Result<(), Refusal> {
+        if let Step::SetEntry { parent: inode, .. }
+        | Step::CreateInode(NewInode { parent: inode, .. })
+        | Step::AddLink(inode)
+        | Step::DropLink { inode, .. }
+        | Step::MoveInode { inode, .. }
+        | Step::RestoreLink { inode, .. } = step
+        {
+            self.check_unsealed(*inode)?;
+        }
         match step {
             Step::SetEntry {
                 parent,

@@ -34,6 +34,7 @@ mod quotas;
 mod reservations;
 mod restore;
 mod rules;
+mod seals;
 mod segments;
 mod session_replacement;
 mod sessions;
@@ -91,7 +92,7 @@ use crate::transaction::TransactionId;
 const TABLE_ROW_BYTES: u64 = 192;
 /// The estimated memory of one segment with ten columns.
 const SEGMENT_ROW_BYTES: u64 = 416;
-/// The estimated memory of one packed item of `inode_trees`.
+/// The estimated memory of one packed item of `inode_trees` or `seals`.
 const TREE_ROW_BYTES: u64 = 4;
 /// The estimated memory of one item of `inodes`, `entries`, `extents` and `segment_index`, with an
 /// eighth for the allocator. Packed pages usually need much less.
@@ -154,6 +155,7 @@ pub struct ShardState {
     xattrs: OrdMap<InodeId, Arc<Vec<(Bytes, Bytes)>>>,
     locks: OrdMap<InodeId, Arc<Vec<HeldLock>>>,
     lease_holders: LeaseHolders,
+    seals: PagedMap<seals::SealKey, (), PackedItems<2>>,
     segments: OrdMap<SegmentId, Arc<Segment>>,
     zone_tasks: OrdMap<ColumnLocation, ZoneTask>,
     sessions: OrdMap<SessionId, Session>,
@@ -209,6 +211,8 @@ pub struct ShardState {
     recent_changes: recent_changes::RecentChanges,
     /// Counts the changes of quotas, trees and owners since this replica was loaded. No command depends on it.
     account_change_count: u64,
+    /// The same for the commands that may have changed a sealed inode.
+    seal_change_count: u64,
     /// The segments to free, if they qualify, at the end of the current command.
     emptied_segments: Vec<SegmentId>,
     /// What remains of the current command's `max_removed_extent_count`.
@@ -236,7 +240,7 @@ impl ShardState {
             + self.entries.len() as u64 * ENTRY_ROW_BYTES
             + (self.extents.len() + self.reservations.count_rows()) as u64 * EXTENT_ROW_BYTES
             + self.segment_index.len() as u64 * SEGMENT_INDEX_ROW_BYTES
-            + self.inode_trees.len() as u64 * TREE_ROW_BYTES
+            + (self.inode_trees.len() + self.seals.len()) as u64 * TREE_ROW_BYTES
             + row_count as u64 * TABLE_ROW_BYTES
             + self.segments.len() as u64 * SEGMENT_ROW_BYTES
             + self.variable_bytes

@@ -39,7 +39,7 @@ impl ShardState {
     pub fn read_extent_page(&self, inode: InodeId, offset: u64) -> Result<ExtentPage, FileError> {
         let file = self.get_inode(inode)?;
         let mut page = ExtentPage {
-            attributes: file.to_attributes(inode, self.find_xattrs(inode)),
+            attributes: self.describe_inode(inode, file),
             lifetime: self.find_lifetime_override(inode).unwrap_or(file.lifetime),
             extents: Vec::new(),
             layouts: Vec::new(),
@@ -117,7 +117,7 @@ impl ShardState {
             .iter_from(request.after.unwrap_or_default())
             .filter(|(id, _)| Some(*id) != request.after)
             .take(MAX_PAGE_INODE_COUNT)
-            .map(|(id, inode)| inode.to_attributes(*id, self.find_xattrs(*id)))
+            .map(|(id, inode)| self.describe_inode(*id, inode))
             .collect()
     }
 

@@ -48,6 +48,7 @@ impl ShardState {
     }
 
     pub(super) fn repair_namespace(&mut self, time: Timestamp, repairs: Vec<NamespaceRepair>) {
+        self.seal_change_count += 1;
         for repair in repairs {
             match repair {
                 NamespaceRepair::SetEntry {

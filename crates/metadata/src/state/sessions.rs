@@ -220,6 +220,7 @@ impl ShardState {
                 self.release_segment(session, &request);
                 RequestResult::new(&())
             }
+            Change::ChangeSeals(request) => RequestResult::new(&self.change_seals(&request)?),
             Change::Fail(error) => return Err(error.into()),
         })
     }

@@ -31,6 +31,7 @@ use super::paged_map::Page;
 use super::quotas::TreeScan;
 use super::recent_changes::{ChangeKey, RecentChange};
 use super::removed_ranges::{RemovalKey, RemovedRange};
+use super::seals::SealKey;
 use super::sessions::Session;
 use super::trash_tables::TrashRecord;
 use super::{Command, Counters, RequestResult, RulesVersion, ShardState, ZoneTask};
@@ -83,6 +84,7 @@ enum Record {
     OtherTrees((InodeId, Vec<TreeId>)),
     LeaseHolder(HolderKey),
     ExpiredHolder((HolderKey, ExpiredHolder)),
+    Seals(Page<SealKey, ()>),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -120,6 +122,7 @@ impl ShardState {
         let remote_usage = self.quota_table.remote_usage.into_iter();
         let allotments = self.quota_table.allotments.into_iter();
         let scans = self.tree_scans.into_iter();
+        let seal_pages = self.seals.into_pages();
         std::iter::once(Record::Counters(self.counters))
             .chain(self.active_rules.map(Record::ActiveRules))
             .chain(self.extents.into_pages().map(Record::Extents))
@@ -188,6 +191,11 @@ impl ShardState {
             .chain(allotments.map(Record::Allotment))
             .chain(self.lease_holders.live.into_iter().map(Record::LeaseHolder))
             .chain((self.lease_holders.expired.into_iter()).map(Record::ExpiredHolder))
+            .chain(
+                seal_pages
+                    .filter(|page| !page.items.is_empty())
+                    .map(Record::Seals),
+            )
             .chain(self.peak_memory_bytes.map(Record::PeakMemory))
             .chain(self.loss_time_ns.map(Record::LossTime))
     }
@@ -273,6 +281,7 @@ impl ShardState {
             Record::Quota(key, quota) => _ = self.quota_table.quotas.insert(key, quota),
             Record::RemoteUsage(key, usage) => _ = self.quota_table.remote_usage.insert(key, usage),
             Record::InodeTrees(page) => return self.inode_trees.append_page(page),
+            Record::Seals(page) => return self.seals.append_page(page),
             Record::TreeScan(id, scan) => _ = self.tree_scans.insert(id, scan),
             Record::IdleTime((id, seconds)) => _ = self.idle_times.insert(id, seconds),
             Record::LockQueue((id, waiters)) => _ = self.lock_queues.insert(id, waiters),

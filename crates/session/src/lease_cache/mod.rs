@@ -6,7 +6,8 @@
 //!   overtaken is not cached.
 //! - A shard does not wait for the leases that a mutation implies to its own sender. So a local
 //!   mutation removes them, and no reply that overlapped it is cached.
-//! - A file's attributes are cached only while the entry is with which they were leased.
+//! - A file's attributes are cached only while the entry is with which they were leased, unless they are sealed.
+//! - A sealed value stays through the end of its lease, and is usable again under one of the same epoch.
 
 mod watches;
 
@@ -21,8 +22,9 @@ use shinglefs_protocol::file::{
 };
 use shinglefs_protocol::lease::{
     CacheKey, DIRECTORY_RENEWAL_DURATION, Leased, POLL_HOLD_TIME, RENEWAL_DURATION, RecallCursor,
-    Recalls,
+    Recalls, SEAL_LEASE_MARGIN,
 };
+use shinglefs_protocol::seal::SealEpoch;
 use shinglefs_protocol::{InodeId, ShardId};
 use tokio::time::Instant;
 
@@ -48,6 +50,7 @@ pub(crate) struct LeaseRequest {
 pub(crate) struct Lease {
     request: LeaseRequest,
     duration: Duration,
+    seal_epoch: Option<SealEpoch>,
 }
 
 enum Value {
@@ -87,6 +90,8 @@ struct Record {
     shard: ShardId,
     start_time: Instant,
     duration: Duration,
+    /// If set, the shard's lease of sealed inodes replaces the two fields above.
+    seal_epoch: Option<SealEpoch>,
     /// When the latest reply about `value` arrived.
     reply_time: Instant,
     /// See `watches`.
@@ -98,6 +103,10 @@ struct Record {
 struct ShardLeases {
     applied: RecallCursor,
     renewal_time: Option<Instant>,
+    /// That of [`CacheKey::SEALS`].
+    seal_lease: Option<Lease>,
+    /// Until when an unseal may wait for this mount's acknowledgement.
+    seal_poll_end: Option<Instant>,
     /// Handles and extents that came with leased attributes, and the time of their request.
     opened_files: FxHashMap<InodeId, (OpenHandle, ExtentPage, Instant)>,
 }
@@ -161,12 +170,26 @@ impl LeaseCache {
             return;
         }
         if applied < recalls.start {
-            self.remove_records(|record| record.shard == shard);
+            self.end_seal_lease(shard);
+            self.remove_records(|record| record.shard == shard && record.seal_epoch.is_none());
         } else {
             let applied_count = (applied.recall_count - recalls.start.recall_count) as usize;
-            (recalls.keys[applied_count..].iter()).for_each(|key| self.remove_record(*key));
+            for &key in &recalls.keys[applied_count..] {
+                match key {
+                    CacheKey::SEALS => self.end_seal_lease(shard),
+                    _ => self.remove_record(key),
+                }
+            }
         }
         self.get_shard(shard).applied = end;
+    }
+
+    fn end_seal_lease(&mut self, shard: ShardId) {
+        if self.get_shard(shard).seal_lease.take().is_some() {
+            (self.records.values_mut())
+                .filter(|record| record.shard == shard && record.seal_epoch.is_some())
+                .for_each(|record| record.end_watch(&self.watcher));
+        }
     }
 
     pub fn apply_renewal<T>(&mut self, request: LeaseRequest, reply: &Leased<T>) -> Option<Lease> {
@@ -175,11 +198,24 @@ impl LeaseCache {
             self.remove_records(|_| true);
         }
         let leases = self.get_shard(request.shard);
+        if let Some(duration) = reply.duration.filter(|_| reply.seal_epoch.is_some()) {
+            let end =
+                Instant::now() + (duration + SEAL_LEASE_MARGIN + POLL_HOLD_TIME).mul_f64(1.05);
+            leases.seal_poll_end = leases.seal_poll_end.max(Some(end));
+        }
         if leases.applied != reply.recalls.get_end() {
             return None;
         }
         leases.renewal_time = leases.renewal_time.max(Some(request.start_time));
-        (reply.duration).map(|duration| Lease { request, duration })
+        let lease = Lease {
+            request,
+            duration: reply.duration?,
+            seal_epoch: reply.seal_epoch,
+        };
+        if lease.seal_epoch.is_some() {
+            leases.seal_lease = Some(lease);
+        }
+        Some(lease)
     }
 
     /// Closes the handles that no open has taken. Returns whether a change may wait for this mount.
@@ -187,7 +223,7 @@ impl LeaseCache {
         let leases = self.get_shard(shard);
         let is_active = (leases.renewal_time).is_some_and(|time| time.elapsed() < POLL_HOLD_TIME);
         (leases.opened_files).retain(|_, (.., time)| time.elapsed() < RENEWAL_DURATION);
-        is_active
+        is_active || leases.seal_poll_end > Some(Instant::now())
     }
 
     pub fn begin_mutation(&mut self, keys: &[CacheKey]) {
@@ -233,12 +269,26 @@ impl LeaseCache {
     /// Returns a record that may be used for `min_duration` more, unless it is recalled.
     fn find_record(&mut self, key: CacheKey, min_duration: Duration) -> Option<&mut Record> {
         let record = self.records.get_mut(&key)?;
-        let renewal_time = self.shards.get(&record.shard)?.renewal_time?;
-        let renewal_duration = record.value.get_renewal_duration();
+        let leases = self.shards.get(&record.shard)?;
+        let (renewal_duration, start_time, duration) = match record.seal_epoch {
+            None => (
+                record.value.get_renewal_duration(),
+                record.start_time,
+                record.duration,
+            ),
+            epoch => {
+                let lease = (leases.seal_lease).filter(|lease| lease.seal_epoch == epoch)?;
+                (
+                    DIRECTORY_RENEWAL_DURATION,
+                    lease.request.start_time,
+                    lease.duration,
+                )
+            }
+        };
         let is_valid = |start_time, duration: Duration| {
             (self.environment).is_lease_valid(start_time, duration.saturating_sub(min_duration))
         };
-        (is_valid(renewal_time, renewal_duration) && is_valid(record.start_time, record.duration))
+        (is_valid(leases.renewal_time?, renewal_duration) && is_valid(start_time, duration))
             .then_some(record)
     }
 
@@ -246,7 +296,11 @@ impl LeaseCache {
     fn insert_record(
         &mut self,
         key: CacheKey,
-        Lease { request, duration }: Lease,
+        Lease {
+            request,
+            duration,
+            seal_epoch,
+        }: Lease,
         mut value: Value,
         is_continued: impl FnOnce(&Record, &mut Value) -> bool,
     ) {
@@ -272,6 +326,7 @@ impl LeaseCache {
                 duration,
                 reply_time: Instant::now(),
                 use_count,
+                seal_epoch,
                 value,
             },
         );
@@ -310,7 +365,8 @@ impl LeaseCache {
         self.insert_record(key, lease, value, |old, _| {
             matches!(old.value, Value::Entry { target: old_target, .. } if old_target == target)
         });
-        if let Some(attributes) = found.attributes.filter(Attributes::is_leased_with_entry)
+        if let Some(attributes) = found.attributes
+            && (attributes.is_leased_with_entry() || lease.seal_epoch.is_some())
             && !self.has_local_change(CacheKey::for_inode(attributes.inode), lease, own_keys)
         {
             self.replace_attributes(lease, attributes);
@@ -374,8 +430,15 @@ impl LeaseCache {
             _ if self.weight >= self.max_weight => {}
             _ => {
                 let request = self.begin_request(attributes.inode.shard());
-                let duration = Duration::ZERO;
-                self.insert_attributes(Lease { request, duration }, attributes);
+                let (duration, seal_epoch) = (Duration::ZERO, None);
+                self.insert_attributes(
+                    Lease {
+                        request,
+                        duration,
+                        seal_epoch,
+                    },
+                    attributes,
+                );
             }
         }
     }
@@ -389,6 +452,12 @@ impl LeaseCache {
                 .opened_files
                 .insert(inode, file);
         }
+    }
+
+    pub fn has_opened_file(&mut self, inode: InodeId) -> bool {
+        self.get_shard(inode.shard())
+            .opened_files
+            .contains_key(&inode)
     }
 
     pub fn take_opened_file(&mut self, inode: InodeId) -> Option<(OpenHandle, ExtentPage)> {

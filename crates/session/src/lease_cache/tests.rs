@@ -53,6 +53,7 @@ fn create_recalls(term: u64, start_count: u64, count: usize) -> Recalls {
 fn apply_reply(cache: &mut LeaseCache, request: LeaseRequest, recalls: Recalls) -> bool {
     let reply = Leased {
         value: (),
+        seal_epoch: None,
         duration: Some(Duration::from_secs(60)),
         recalls,
     };
@@ -135,6 +136,7 @@ async fn renewal_restores_a_lease_unless_it_has_a_recall_a_gap_or_a_new_term() {
             cache.begin_request(SHARD),
             &Leased {
                 value: (),
+                seal_epoch: None,
                 duration: None,
                 recalls,
             },

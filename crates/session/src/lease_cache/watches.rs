@@ -57,6 +57,12 @@ impl LeaseCache {
         (record.map(|record| record.use_count = MIN_USE_COUNT)).is_some()
     }
 
+    /// Whether an unseal must wait for this mount before `inode` can change.
+    pub fn has_seal_lease(&mut self, inode: InodeId) -> bool {
+        let record = self.find_record(CacheKey::for_inode(inode), Duration::ZERO);
+        record.is_some_and(|record| record.seal_epoch.is_some())
+    }
+
     /// Counts a use of `attributes`. Returns whether they are watched, and leased for `duration` more.
     pub fn watch_attributes(&mut self, attributes: &Attributes, duration: Duration) -> bool {
         let record = self.find_record(CacheKey::for_inode(attributes.inode), duration);
@@ -68,7 +74,10 @@ impl LeaseCache {
         if record.is_watched() {
             return true;
         }
-        record.use_count += 1;
+        record.use_count = match record.seal_epoch {
+            Some(_) => MIN_USE_COUNT,
+            None => record.use_count + 1,
+        };
         if record.is_watched() {
             // The kernel may have an ACL from before this lease.
             (self.watcher)(attributes.inode);

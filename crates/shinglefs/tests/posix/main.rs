@@ -17,6 +17,7 @@ mod page_cache;
 mod permissions;
 mod renames;
 mod scheduling;
+mod seals;
 mod stalls;
 mod ttls;
 mod writes;
@@ -31,12 +32,13 @@ use fixture::{CLUSTER_VARIABLE, Fixture, Workspace};
 type TestFunction = fn(&Workspace) -> anyhow::Result<()>;
 
 /// These act as other users or use the real-time scheduling policy, so only root can run them.
-const ROOT_TESTS: [&str; 6] = [
+const ROOT_TESTS: [&str; 7] = [
     "namespace::permissions_apply_on_other_mount",
     "scheduling::seek_to_end_sees_growth_although_older_reply_is_applied_late",
     "scheduling::growth_does_not_wait_for_preempted_reader",
     "scheduling::late_reply_does_not_cache_old_attributes",
     "scheduling::late_reply_does_not_cache_old_name",
+    "seals::only_owner_changes_seal",
     "ttls::cached_access_ends_with_change_of_acl",
 ];
 
@@ -121,7 +123,14 @@ fn main() -> ExitCode {
             late_reply_does_not_cache_old_attributes,
             late_reply_does_not_cache_old_name,
         ],
+        seals: [
+            sealed_tree_refuses_changes_on_every_mount,
+            seal_keeps_earlier_changes_and_fails_earlier_descriptors,
+            cached_attributes_of_sealed_file_end_with_unseal,
+            only_owner_changes_seal,
+        ],
         ttls: [
+            busy_path_needs_no_lookups_by_default,
             cached_name_ends_with_rename_or_removal,
             local_rename_does_not_carry_ttl_to_new_name,
             cached_attributes_follow_each_change,

@@ -14,7 +14,8 @@ use rustix::io::Errno;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use crate::fixture::{Workspace, get_errno, run_threads, wait_until};
-use crate::ttls::{cache_path, wait_until_cached};
+use crate::mount::Mount;
+use crate::ttls::{cache_path, start_caching_mount, wait_until_cached};
 
 /// Below the time after which the kernel gives other threads a share of the CPU.
 const STARVATION_DURATION: Duration = Duration::from_millis(600);
@@ -162,12 +163,12 @@ fn grow_file_beside_preempted_reader(workspace: &Workspace) -> Result<bool> {
 /// Runs `prepare` and then `call` in a thread that gets the first reply to `call` before `change`, and
 /// applies it afterwards. Returns the result of a second `call`.
 fn call_after_late_reply<T: Send>(
-    workspace: &Workspace,
+    mount: &Mount,
     prepare: impl Fn() -> Result<()> + Sync,
     call: impl Fn() -> T + Sync,
     change: impl Fn() -> io::Result<()> + Sync,
 ) -> Result<T> {
-    let (cpu_index, mount) = (sched_getcpu(), &workspace.mounts[0]);
+    let cpu_index = sched_getcpu();
     let ([paused, resumed, changed], worker) = ([(); 3].map(|()| Barrier::new(2)), mount.get_pid());
     let mut results = run_threads(3, |index| match index {
         0 => {
@@ -201,31 +202,40 @@ fn call_after_late_reply<T: Send>(
 }
 
 pub fn late_reply_does_not_cache_old_attributes(workspace: &Workspace) -> Result<()> {
-    let directory = File::open(workspace.get_path(0, "a"))?;
+    let (mount, root) = start_caching_mount(workspace)?;
+    let directory = File::open(root.join("a"))?;
     let prepare = || {
         wait_until_cached(|| Ok(directory.metadata().map(drop)?))?;
         std::thread::sleep(TTL_DURATION);
         Ok(())
     };
     let change = || fs::set_permissions(workspace.get_path(2, "a"), Permissions::from_mode(0o700));
-    let actual = call_after_late_reply(workspace, prepare, || directory.metadata(), change)??;
+    let actual = call_after_late_reply(&mount, prepare, || directory.metadata(), change)??;
     assert_eq!(actual.permissions().mode() & 0o777, 0o700);
     Ok(())
 }
 
 pub fn late_reply_does_not_cache_old_name(workspace: &Workspace) -> Result<()> {
-    let [old_path, new_path] = ["a/old", "a/new"].map(|name| workspace.get_path(2, name));
-    fs::create_dir(&old_path)?;
-    let parent = File::open(workspace.get_path(0, "a"))?;
-    // The first request of the call then is the lookup.
-    let prepare = || {
-        cache_path(&workspace.get_path(0, "a/old"))?;
-        std::thread::sleep(TTL_DURATION);
-        wait_until_cached(|| Ok(parent.metadata().map(drop)?))
-    };
-    let call = || get_errno(rustix::fs::statat(&parent, "old", AtFlags::empty()));
-    let change = || fs::rename(&old_path, &new_path);
-    let actual = call_after_late_reply(workspace, prepare, call, change)?;
-    assert_eq!(actual, Some(Errno::NOENT));
+    let (mount, root) = start_caching_mount(workspace)?;
+    let parent = File::open(root.join("a"))?;
+    for is_worker_killed in [false, true] {
+        let [old_path, new_path] = ["a/old", "a/new"].map(|name| workspace.get_path(2, name));
+        fs::create_dir(&old_path)?;
+        // With the parent's attributes cached, the first request of the call is the lookup.
+        let prepare = || {
+            cache_path(&root.join("a/old"))?;
+            std::thread::sleep(TTL_DURATION);
+            wait_until_cached(|| Ok(parent.metadata().map(drop)?))
+        };
+        let call = || get_errno(rustix::fs::statat(&parent, "old", AtFlags::empty()));
+        let change = || {
+            if is_worker_killed {
+                rustix::process::kill_process(mount.get_pid(), rustix::process::Signal::KILL)?;
+            }
+            fs::rename(&old_path, &new_path)
+        };
+        let actual = call_after_late_reply(&mount, prepare, call, change)?;
+        assert_eq!(actual, Some(Errno::NOENT), "{is_worker_killed}");
+    }
     Ok(())
 }

@@ -1,8 +1,8 @@
-//! The kernel's cache of directories in frequent use. Mount 0 reads, and mount 2 changes them.
+//! The kernel's cache of directories in frequent use. Mount 2 changes them.
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +10,7 @@ use rustix::fs::XattrFlags;
 use rustix::io::Errno;
 
 use crate::fixture::{BINARY_PATH, Workspace, get_errno, repeat_during, wait_until};
+use crate::mount::Mount;
 use crate::permissions::run_as_user;
 
 const ROUND_COUNT: u32 = 10;
@@ -33,13 +34,42 @@ pub fn wait_until_cached(mut run_call: impl FnMut() -> Result<()>) -> Result<()>
 }
 
 pub fn cache_path(path: &Path) -> Result<()> {
-    wait_until_cached(|| Ok(fs::metadata(path).map(drop)?))
+    Ok((0..50).try_for_each(|_| fs::metadata(path).map(drop))?)
+}
+
+/// Returns a mount that also caches the attributes of directories, and the test's directory on it.
+pub fn start_caching_mount(workspace: &Workspace) -> Result<(Mount, PathBuf)> {
+    let mount = workspace.start_mount(toml::toml! { cache_directory_attributes = true })?;
+    let root = mount.path.join(workspace.name);
+    Ok((mount, root))
+}
+
+pub fn busy_path_needs_no_lookups_by_default(workspace: &Workspace) -> Result<()> {
+    const DEPTH: u64 = 20;
+    let path = workspace.get_path(0, "a/".repeat(DEPTH as usize));
+    fs::create_dir_all(&path)?;
+    let io_path = format!("/proc/{}/io", workspace.mounts[0].get_pid().as_raw_pid());
+    let count_replies = || -> Result<u64> {
+        let text = fs::read_to_string(&io_path)?;
+        let count = text.lines().find_map(|line| line.strip_prefix("syscw: "));
+        Ok(count.context("no count")?.parse()?)
+    };
+    wait_until("a stat needs one request for each directory", || {
+        cache_path(&path)?;
+        let initial_count = count_replies()?;
+        fs::metadata(&path)?;
+        let reply_count = count_replies()? - initial_count;
+        assert!(reply_count >= DEPTH, "attributes are cached: {reply_count}");
+        Ok(reply_count < 3 * DEPTH / 2)
+    })
 }
 
 pub fn cached_name_ends_with_rename_or_removal(workspace: &Workspace) -> Result<()> {
-    for round in 0..3 * ROUND_COUNT {
-        let (name, mount) = (format!("a/{round}"), round as usize % 2 * 2);
-        let [path, changed_path] = [0, mount].map(|mount| workspace.get_path(mount, &name));
+    let (_mount, root) = start_caching_mount(workspace)?;
+    for round in 0..24 {
+        let name = format!("a/{round}");
+        let path = [&root, &workspace.get_path(0, "")][round / 2 % 2].join(&name);
+        let changed_path = [&path, &workspace.get_path(2, &name)][round % 2].clone();
         fs::create_dir_all(path.join("child"))?;
         cache_path(&path.join("child"))?;
         match round % 3 {
@@ -76,12 +106,13 @@ pub fn local_rename_does_not_carry_ttl_to_new_name(workspace: &Workspace) -> Res
 }
 
 pub fn cached_attributes_follow_each_change(workspace: &Workspace) -> Result<()> {
-    let [path, remote_path] = [0, 2].map(|mount| workspace.get_path(mount, "b"));
+    let (_mount, root) = start_caching_mount(workspace)?;
+    let (path, remote_path) = (root.join("b"), workspace.get_path(2, "b"));
     for round in 0..ROUND_COUNT {
-        cache_path(&path)?;
+        wait_until_cached(|| Ok(fs::metadata(&path).map(drop)?))?;
         fs::set_permissions(&remote_path, Permissions::from_mode(0o700 + round))?;
         assert_eq!(fs::metadata(&path)?.mode() & 0o777, 0o700 + round);
-        cache_path(&path)?;
+        wait_until_cached(|| Ok(fs::metadata(&path).map(drop)?))?;
         // The kernel does not know that this call changes the directory.
         let old_time = fs::metadata(&path)?.modified()?;
         let file = rustix::fs::open(
@@ -98,7 +129,8 @@ pub fn cached_attributes_follow_each_change(workspace: &Workspace) -> Result<()>
 
 /// The mode stays the same.
 pub fn cached_access_ends_with_change_of_acl(workspace: &Workspace) -> Result<()> {
-    let [path, remote_path] = [0, 2].map(|mount| workspace.get_path(mount, "a"));
+    let (_mount, root) = start_caching_mount(workspace)?;
+    let (path, remote_path) = (root.join("a"), workspace.get_path(2, "a"));
     fs::create_dir(path.join("child"))?;
     let set_user_bits = |user_bits: u16| {
         let user = crate::permissions::USER_ID;
@@ -130,7 +162,8 @@ pub fn cached_access_ends_with_change_of_acl(workspace: &Workspace) -> Result<()
 
 /// The shard of at least one directory has inode numbers that differ from its node ids.
 pub fn lookup_keeps_inode_number_of_cached_directory(workspace: &Workspace) -> Result<()> {
-    for path in ["a", "b"].map(|name| workspace.get_path(0, name)) {
+    let (_mount, root) = start_caching_mount(workspace)?;
+    for path in ["a", "b"].map(|name| root.join(name)) {
         let directory = File::open(&path)?;
         let expected = directory.metadata()?.ino();
         let flags = rustix::fs::AtFlags::STATX_DONT_SYNC;
@@ -152,13 +185,11 @@ pub fn lookup_keeps_inode_number_of_cached_directory(workspace: &Workspace) -> R
 
 /// Without a `GETATTR` between them, the two lookups resemble those of a rename.
 pub fn moved_file_opens_in_cached_directory(workspace: &Workspace) -> Result<()> {
-    let (old_path, new_path) = (
-        workspace.get_path(0, "a/old"),
-        workspace.get_path(0, "b/new"),
-    );
-    let keep_cached = || Ok(fs::metadata(workspace.get_path(0, "b/.")).map(drop)?);
+    let (_mount, root) = start_caching_mount(workspace)?;
+    let (old_path, new_path) = (root.join("a/old"), root.join("b/new"));
+    let keep_cached = || Ok(fs::metadata(root.join("b/.")).map(drop)?);
     repeat_during(keep_cached, || {
-        let parent = File::open(workspace.get_path(0, "b"))?;
+        let parent = File::open(root.join("b"))?;
         for _ in 0..ROUND_COUNT {
             fs::write(workspace.get_path(2, "a/old"), "content")?;
             let flags = rustix::fs::AtFlags::STATX_DONT_SYNC;

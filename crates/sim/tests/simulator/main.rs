@@ -33,6 +33,7 @@ mod restore;
 mod scarce_segments;
 mod scenarios;
 mod scrub;
+mod sealed_trees;
 mod seeds;
 mod shard_capacity;
 mod slow_links;

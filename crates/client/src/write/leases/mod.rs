@@ -382,6 +382,27 @@ impl FileBuffer {
         shard.change_leases(&mut shard.state.lock(), inode, is_exclusive)
     }
 
+    /// Whether the latest grant has shown a seal. A seal recalls all leases, so a write that has one knows of it.
+    pub(crate) fn may_be_sealed(&self) -> bool {
+        self.access_file(|file| {
+            let attributes = file.leases.as_ref().and_then(|leases| leases.attributes);
+            attributes.is_some_and(|attributes| attributes.is_sealed())
+        })
+    }
+
+    /// Call it under a lease, which keeps the next seal from completing.
+    pub(crate) fn record_unseal(&self) {
+        self.access_file(|file| {
+            if let Some(attributes) = file
+                .leases
+                .as_mut()
+                .and_then(|leases| leases.attributes.as_mut())
+            {
+                attributes.mode = attributes.get_mode_bits();
+            }
+        });
+    }
+
     /// Whether every range with buffered writes or cached pages has been leased since their creation.
     pub(crate) fn has_intact_leases(&self) -> bool {
         let (shard, inode) = (&self.0.shard, self.0.inode);

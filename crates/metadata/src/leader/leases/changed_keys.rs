@@ -33,6 +33,7 @@ pub fn list_changed_keys(action: &Action, state: &ShardState) -> (Vec<ChangedKey
         }
         Action::RepairNamespace(repairs) => {
             repairs.iter().for_each(|repair| list.add_repair(repair));
+            list.add_seals();
             WORKER_MOUNT_ID
         }
         _ => WORKER_MOUNT_ID,
@@ -70,6 +71,14 @@ impl KeyList<'_> {
         }));
     }
 
+    fn add_seals(&mut self) {
+        self.keys.push(ChangedKey {
+            key: CacheKey::SEALS,
+            is_directory: true,
+            is_known_to_sender: false,
+        });
+    }
+
     fn add_change(&mut self, change: &Change) {
         match change {
             Change::Namespace(change) => self.add_namespace_change(change),
@@ -87,6 +96,17 @@ impl KeyList<'_> {
             }
             Change::ChangeRange(request) => self.add_requested(request.list_changed_keys(), false),
             Change::CommitWrites(request) => self.add_requested(request.list_changed_keys(), false),
+            Change::ChangeSeals(request) => {
+                for &(inode, _) in &request.inodes {
+                    self.add_requested(
+                        vec![CacheKey::for_inode(inode)],
+                        self.may_be_directory(inode),
+                    );
+                }
+                if !request.is_sealed {
+                    self.add_seals();
+                }
+            }
             Change::SetLock(_)
             | Change::RelocateExtents(_)
             | Change::CreateSegment { .. }

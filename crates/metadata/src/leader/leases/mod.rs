@@ -52,6 +52,7 @@ impl Leases {
             value,
             recalls: table.renew_holder(holder)?,
             duration: table.grant_leases(holder.mount_id, &grants),
+            seal_epoch: None,
         })
     }
 
@@ -74,6 +75,7 @@ impl Leases {
             value,
             duration,
             recalls,
+            seal_epoch: None,
         })
     }
 
@@ -108,6 +110,11 @@ impl Leases {
             }
         }
         self.table.lock().list_recalls(holder)
+    }
+
+    /// See [`LeaseTable::end_seal_leases`].
+    pub fn end_seal_leases(&self, has_session: impl Fn(u64) -> bool) {
+        self.table.lock().end_seal_leases(has_session);
     }
 
     pub fn remove_expired_leases(&self) {

@@ -4,7 +4,7 @@
 //! - A holding stays in the table until its mount can no longer use it, so every change of its key
 //!   waits for it, also if an earlier change has recalled it.
 //! - Every renewal carries all unacknowledged recalls. So a recalled holding ends with the renewal
-//!   that preceded the recall.
+//!   that preceded the recall, unless it is that of the sealed inodes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shinglefs_protocol::lease::{
     CacheKey, DIRECTORY_LEASE_MARGIN, DIRECTORY_RENEWAL_DURATION, LeaseHolder, RENEWAL_DURATION,
-    RecallCursor, Recalls,
+    RecallCursor, Recalls, SEAL_LEASE_MARGIN,
 };
 use shinglefs_protocol::{Error, Result};
 use tokio::sync::watch;
@@ -216,7 +216,9 @@ impl LeaseTable {
             let mut holding = Holding {
                 mount_id,
                 is_directory,
-                expiry: expiry + get_extension(is_directory),
+                expiry: expiry
+                    + get_extension(is_directory)
+                    + SEAL_LEASE_MARGIN * u32::from(key == CacheKey::SEALS),
                 recall_count: 0,
             };
             let holdings = &mut self.records.entry(key).or_default().holdings;
@@ -252,7 +254,9 @@ impl LeaseTable {
                 if holding.recall_count == 0 {
                     holding.recall_count = holder.queue_recall(changed.key);
                     let last_use = holder.renewal_expiry + get_extension(holding.is_directory);
-                    holding.expiry = holding.expiry.min(last_use);
+                    if changed.key != CacheKey::SEALS {
+                        holding.expiry = holding.expiry.min(last_use);
+                    }
                 }
                 let is_dropped = changed.is_known_to_sender && holding.mount_id == sender_id;
                 if holding.expiry > now && !is_dropped {
@@ -266,6 +270,21 @@ impl LeaseTable {
         RecallWait {
             inherited_expiry: self.inherited_expiry + get_extension(has_directory),
             recalls,
+        }
+    }
+
+    /// Ends the recalled leases of [`CacheKey::SEALS`] whose holders are silent and have no session.
+    pub fn end_seal_leases(&mut self, has_session: impl Fn(u64) -> bool) {
+        let (now, record) = (Instant::now(), self.records.get_mut(&CacheKey::SEALS));
+        for holding in record.into_iter().flat_map(|record| &mut record.holdings) {
+            if let Some(holder) = self.holders.get(&holding.mount_id)
+                && holding.recall_count > 0
+                && holder.renewal_expiry + get_extension(true) <= now
+                && !has_session(holding.mount_id)
+            {
+                holding.expiry = now;
+                raise_count(&holder.acknowledged_count, holding.recall_count);
+            }
         }
     }
 

@@ -164,6 +164,16 @@ impl RangeLeases {
         }
     }
 
+    /// Waits until no session has a lease of `inode`, and grants none until the result is dropped.
+    pub async fn recall_file(&self, inode: InodeId) -> impl Drop {
+        let barrier = Barrier {
+            session: SessionId::default(),
+            range: WHOLE_FILE,
+            is_truncation: false,
+        };
+        self.recall_range(inode, barrier).await
+    }
+
     /// Waits until no other session has a lease that conflicts with `barrier`.
     async fn recall_range(&self, inode: InodeId, barrier: Barrier) -> BarrierGuard<'_> {
         let guard = BarrierGuard {

@@ -1,0 +1,96 @@
+//! Seals and unseals directories and their files. A tree is changed from its top down.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use shinglefs_protocol::file::{Attributes, FileKind};
+use shinglefs_protocol::seal::{ChangeSeals, MAX_SEAL_COUNT};
+use shinglefs_protocol::{Error, FileError, InodeId, Result};
+
+use crate::Client;
+
+impl Client {
+    /// Changes the seal of `directory` alone. Fails with `Sealed` for an unseal below a sealed parent, and with
+    /// `NotPermitted` unless `is_permitted` accepts the directory.
+    pub async fn set_directory_seal(
+        &self,
+        directory: InodeId,
+        is_sealed: bool,
+        is_permitted: impl Fn(&Attributes) -> bool,
+    ) -> Result<()> {
+        if !is_sealed && directory != InodeId::ROOT {
+            let parent = self
+                .read_directory(directory, i64::MAX as u64)
+                .await?
+                .parent;
+            if self.get_attributes(parent).await?.is_sealed() {
+                return Err(FileError::Sealed.into());
+            }
+        }
+        let list_inodes = || async move { Ok(vec![self.get_attributes(directory).await?]) };
+        self.change_seals(directory, list_inodes, is_sealed, is_permitted)
+            .await
+    }
+
+    /// Gives the entries `names` the state of their `directory`, which must be `is_sealed`. It skips
+    /// directories and absent names.
+    pub async fn set_entry_seals(
+        &self,
+        directory: InodeId,
+        names: &[Bytes],
+        is_sealed: bool,
+        is_permitted: impl Fn(&Attributes) -> bool,
+    ) -> Result<()> {
+        if names.len() > MAX_SEAL_COUNT {
+            return Err(FileError::InvalidArgument.into());
+        } else if self.get_attributes(directory).await?.is_sealed() != is_sealed {
+            return Err(FileError::PreconditionFailed.into());
+        }
+        let list_inodes = || async move {
+            let lookups = names
+                .iter()
+                .map(|name| self.look_up(directory, name.clone()));
+            let results = join_all(lookups).await.into_iter();
+            let is_skipped = |result: &Result<Attributes>| match result {
+                Ok(attributes) => attributes.kind == FileKind::Directory,
+                Err(error) => *error == FileError::NotFound.into(),
+            };
+            results.filter(|result| !is_skipped(result)).collect()
+        };
+        self.change_seals(directory, list_inodes, is_sealed, is_permitted)
+            .await
+    }
+
+    async fn change_seals<F: Future<Output = Result<Vec<Attributes>>>>(
+        &self,
+        directory: InodeId,
+        list_inodes: impl Fn() -> F,
+        is_sealed: bool,
+        is_permitted: impl Fn(&Attributes) -> bool,
+    ) -> Result<()> {
+        loop {
+            let mut batches = BTreeMap::<_, Vec<_>>::new();
+            let mut inodes = list_inodes().await?;
+            inodes.retain(|attributes| is_sealed || attributes.is_sealed());
+            if !inodes.iter().all(&is_permitted) {
+                return Err(FileError::NotPermitted.into());
+            }
+            for Attributes { inode, uid, .. } in inodes {
+                batches.entry(inode.shard()).or_default().push((inode, uid));
+            }
+            let changes = batches.into_iter().map(|(shard, inodes)| {
+                self.state.sessions.mutate(ChangeSeals {
+                    shard,
+                    directory,
+                    inodes,
+                    is_sealed,
+                })
+            });
+            match try_join_all(changes).await {
+                Err(Error::File(FileError::PreconditionFailed)) => {}
+                result => return result.map(drop),
+            }
+        }
+    }
+}

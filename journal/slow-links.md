@@ -37,3 +37,18 @@ Not built: hedged control requests. They add load in an overload, and would be n
 
 nftables needs root and a network namespace, cannot delay, and tells a node's outgoing connections apart only by a group id. A delay in the process could not show how TCP recovers from a loss.
 So `link-fault` delays and blocks in the process, and attaches a socket filter that drops random packets in the kernel. It reaches only the packets that a node receives.
+
+## A slow link of the leader
+
+A leader handed over after round trips above 50 ms for a second, and one more round trip to compare its link with a follower's. A link of 47 ms therefore stayed, and its checkpoint took 1.9 s.
+
+The leader now keeps a mean round trip to each follower, weighted by time, over 0.5 s and over 10 s. The mean is what serial calls pay, for delay and for loss alike. Its own link is slow if three followers exceed 15 ms.
+If that is also four times the long mean, it hands over without a comparison, which saves a round trip on the slow link. The load of the process is subtracted from each sample.
+
+| Option | Why not |
+|---|---|
+| The kernel's own round trip and retransmission count, from `TCP_INFO` | They ignore CPU load, but include delayed acknowledgements, and the simulator would need a model of them |
+| The age of an unanswered heartbeat | A heartbeat can wait for the follower's drive |
+| Followers depose the leader | They must wait for its lease, which takes longer than a handover on a link below 200 ms |
+
+This design has not been run yet. By arithmetic a handover ends about two delays and 130 ms after the fault. The open question is how often it happens without cause on an overloaded host.

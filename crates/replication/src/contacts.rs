@@ -13,6 +13,7 @@ use shinglefs_protocol::{Error, Result};
 use tokio::time::Instant;
 
 use crate::comparison::Verification;
+use crate::delay::round_trips::RoundTrips;
 use crate::messages::Readiness;
 use crate::types::ReplicaId;
 
@@ -35,8 +36,8 @@ pub(crate) struct Contacts {
     pub reports: BTreeMap<ReplicaId, PeerReport>,
     /// The [`crate::Member::max_pinned_id`] that each peer has reported in `term`.
     pub pinned_ids: BTreeMap<ReplicaId, Option<u64>>,
-    /// The longest round trip to each peer since [`Self::take_link_delay`].
-    max_round_trips: BTreeMap<ReplicaId, Duration>,
+    /// Those of `term`.
+    pub round_trips: RoundTrips,
 }
 
 /// See [`crate::messages::AppendReply`].
@@ -47,8 +48,6 @@ pub(crate) struct PeerReport {
     pub fill_ratio: f64,
     pub delay: Duration,
     pub stall_duration: Duration,
-    /// Without the time that the peer took.
-    pub round_trip: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -81,7 +80,7 @@ impl Contacts {
             full_times: BTreeMap::new(),
             reports: BTreeMap::new(),
             pinned_ids: BTreeMap::new(),
-            max_round_trips: BTreeMap::new(),
+            round_trips: RoundTrips::default(),
         }
     }
 
@@ -95,6 +94,7 @@ impl Contacts {
             self.responses.clear();
             self.full_times.clear();
             self.reports.clear();
+            self.round_trips = RoundTrips::default();
             self.pinned_ids.clear();
         }
         if term == self.term && now < self.term_deadline && resume_time == self.resume_time {
@@ -124,8 +124,6 @@ impl Contacts {
     }
 
     pub fn record_report(&mut self, peer: ReplicaId, report: PeerReport) {
-        let max_round_trip = self.max_round_trips.entry(peer).or_default();
-        *max_round_trip = report.round_trip.max(*max_round_trip);
         self.reports.insert(peer, report);
     }
 
@@ -142,14 +140,6 @@ impl Contacts {
         if max_pinned_id.is_some() || verification == Verification::Verified {
             self.pinned_ids.insert(peer, max_pinned_id);
         }
-    }
-
-    /// Returns the delay that the replies of all peers have had since the previous call, which only
-    /// this node's link explains. Returns `None` if there was no reply.
-    pub fn take_link_delay(&mut self) -> Option<Duration> {
-        std::mem::take(&mut self.max_round_trips)
-            .into_values()
-            .min()
     }
 
     pub fn record_drive_state(&mut self, peer: ReplicaId, is_full: bool) {

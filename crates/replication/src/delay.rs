@@ -2,6 +2,8 @@
 //!
 //! Queueing behind the node's own work does not count, because it would follow the leadership.
 
+pub(crate) mod round_trips;
+
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -27,12 +29,39 @@ const TIMER_SLACK: Duration = Duration::from_millis(2);
 const QUEUE_PASS_COUNT: u32 = 8;
 
 /// Whether `delay` is worth a change of leader, if the next one has `other_delay`.
-pub(crate) fn is_much_slower(delay: Duration, other_delay: Duration) -> bool {
-    delay > SLOW_DELAY.max(other_delay.saturating_mul(SLOW_FACTOR))
+/// No delay up to `min_delay` is.
+pub(crate) fn is_much_slower(delay: Duration, other_delay: Duration, min_delay: Duration) -> bool {
+    delay > min_delay.max(other_delay.saturating_mul(SLOW_FACTOR))
+}
+
+/// A mean in which each sample counts for as long as it has lasted.
+#[derive(Clone, Copy)]
+pub(crate) struct MovingMean {
+    time_constant: Duration,
+    mean: Duration,
+}
+
+impl MovingMean {
+    pub fn new(time_constant: Duration, mean: Duration) -> Self {
+        Self {
+            time_constant,
+            mean,
+        }
+    }
+
+    /// `elapsed` is the time since the previous sample.
+    pub fn add_sample(&mut self, sample: Duration, elapsed: Duration) {
+        let weight = elapsed.div_duration_f64(elapsed + self.time_constant);
+        self.mean = sample.mul_f64(weight) + self.mean.mul_f64(1.0 - weight);
+    }
+
+    pub fn get_mean(&self) -> Duration {
+        self.mean
+    }
 }
 
 #[derive(Default)]
-pub(crate) struct DelayEstimate {
+struct DelayEstimate {
     /// The time in slow samples, less a quarter of that in the others.
     slow_duration: Duration,
     last_slow_delay: Duration,
@@ -67,8 +96,8 @@ pub(crate) struct DelayMonitor {
     activity_ms: AtomicU64,
     /// The longest time without a request since the last sample.
     max_gap_ms: AtomicU64,
-    /// The time-weighted moving average of the time by which samples were late.
-    queue_delay: Mutex<Duration>,
+    /// The mean time by which samples were late, and when the next one is.
+    queue_delay: Mutex<(MovingMean, Option<Instant>)>,
     estimate: Mutex<DelayEstimate>,
     /// The part of `estimate` that the drive does not cause.
     pause_estimate: Mutex<DelayEstimate>,
@@ -84,7 +113,10 @@ impl DelayMonitor {
             start_time: Instant::now(),
             activity_ms: AtomicU64::new(0),
             max_gap_ms: AtomicU64::new(0),
-            queue_delay: Mutex::default(),
+            queue_delay: Mutex::new((
+                MovingMean::new(SUSTAINED_DURATION / 2, Duration::ZERO),
+                None,
+            )),
             estimate: Mutex::default(),
             pause_estimate: Mutex::default(),
             link_estimate: Mutex::default(),
@@ -107,15 +139,20 @@ impl DelayMonitor {
         loop {
             // A sample misses up to one interval of a pause, so they are frequent after late ones.
             // A fixed interval could be in phase with periodic pauses.
-            let queue_delay = *self.queue_delay.lock();
-            let divisor = if queue_delay > TIMER_SLACK * 4 { 5 } else { 1 };
+            let mut queue_delay = self.queue_delay.lock().0;
+            let divisor = if queue_delay.get_mean() > TIMER_SLACK * 4 {
+                5
+            } else {
+                1
+            };
             let interval = context.environment.add_jitter(SLOW_DELAY / divisor);
             let start_time = Instant::now();
+            self.queue_delay.lock().1 = Some(start_time + interval + TIMER_SLACK);
             sleep(interval).await;
             let elapsed = start_time.elapsed();
             let lateness = elapsed.saturating_sub(interval + TIMER_SLACK);
-            let weight = elapsed.div_duration_f64(elapsed + SUSTAINED_DURATION / 2);
-            *self.queue_delay.lock() = lateness.mul_f64(weight) + queue_delay.mul_f64(1.0 - weight);
+            queue_delay.add_sample(lateness, elapsed);
+            *self.queue_delay.lock() = (queue_delay, None);
             self.record_activity();
             let max_gap = Duration::from_millis(self.max_gap_ms.swap(0, Ordering::Relaxed));
             let pause = lateness.min(max_gap);
@@ -129,9 +166,17 @@ impl DelayMonitor {
         }
     }
 
+    /// Returns how much the load and the pauses of this process may have delayed a call.
+    pub fn estimate_queueing(&self) -> Duration {
+        let (queue_delay, deadline) = *self.queue_delay.lock();
+        // After a pause, a reply can be read before the late sample is taken.
+        let lateness = deadline.map_or(Duration::ZERO, |deadline| deadline.elapsed());
+        queue_delay.get_mean().max(lateness) * QUEUE_PASS_COUNT
+    }
+
     /// Returns the part of an I/O's `duration` that the load of this process does not explain.
     pub fn subtract_queueing(&self, duration: Duration) -> Duration {
-        duration.saturating_sub(*self.queue_delay.lock() * QUEUE_PASS_COUNT)
+        duration.saturating_sub(self.estimate_queueing())
     }
 
     pub fn get_recent_delay(&self) -> Duration {

@@ -176,8 +176,10 @@ impl PeerConnection {
             fill_ratio: reply.fill_ratio,
             delay: reply.delay,
             stall_duration: reply.stall_duration,
-            round_trip: start_time.elapsed().saturating_sub(reply.handling_duration),
         };
+        let round_trip = start_time.elapsed().saturating_sub(reply.handling_duration);
+        let round_trip = self.replica.context.delays.subtract_queueing(round_trip);
+        (contacts.round_trips).record_reply(self.target.replica, round_trip);
         contacts.record_report(self.target.replica, report);
         contacts.record_verification(self.target.replica, reply.verification, reply.max_pinned_id);
         Ok(reply.response.into())

@@ -15,12 +15,20 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::comparison::Verification;
 use crate::contacts::PeerReport;
-use crate::delay::{DelayEstimate, is_much_slower};
+use crate::delay::round_trips::SLOW_ROUND_TRIP;
+use crate::delay::{SLOW_DELAY, is_much_slower};
 use crate::messages::{MeasureRoundTrip, Readiness};
 use crate::network::PeerConnection;
 use crate::rejoin::poll_replica;
 use crate::replica::{Replica, convert_raft_error};
 use crate::types::Member;
+
+/// Several polls in succession tell a fast link from one whose delay varies.
+const POLL_COUNT: usize = 3;
+/// The checks of a leader's fitness in one interval of heartbeats.
+const CHECKS_PER_HEARTBEAT: u32 = 3;
+/// The pause after a follower's link has proved no faster, which bounds the polls if all links are slow.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 
 type Follower = (Member, PeerReport);
 
@@ -50,10 +58,21 @@ impl Replica {
                 && report.verification == Verification::Verified)
                 .then_some((voter, report))
         }));
-        let min_round_trip =
-            (followers.iter().map(|(_, report)| report.round_trip).min()).unwrap_or_default();
-        followers.retain(|(_, report)| !is_much_slower(report.round_trip, min_round_trip));
-        followers.sort_by_key(|(_, report)| (report.readiness != Readiness::Ready, report.delay));
+        let get_round_trip =
+            |(voter, _): &Follower| contacts.round_trips.get_recent_mean(voter.replica);
+        let min_round_trip = followers
+            .iter()
+            .map(get_round_trip)
+            .min()
+            .unwrap_or_default();
+        followers.retain(|follower| {
+            !is_much_slower(get_round_trip(follower), min_round_trip, SLOW_ROUND_TRIP)
+        });
+        followers.sort_by_key(|follower @ (_, report)| {
+            let excess =
+                (get_round_trip(follower) - min_round_trip).saturating_sub(SLOW_ROUND_TRIP / 4);
+            (report.readiness != Readiness::Ready, report.delay, excess)
+        });
         Ok(followers)
     }
 
@@ -116,7 +135,16 @@ impl Replica {
         })
     }
 
+    /// Returns the longest of a few round trips to the nearest voter.
     pub async fn measure_round_trip(&self) -> Result<Duration> {
+        let mut round_trip = Duration::ZERO;
+        for _ in 0..POLL_COUNT {
+            round_trip = round_trip.max(self.poll_nearest_voter().await?);
+        }
+        Ok(round_trip)
+    }
+
+    async fn poll_nearest_voter(&self) -> Result<Duration> {
         let (context, start_time) = (&self.context, Instant::now());
         let (voters, limit) = (self.list_voters()?, context.config.leader_lease);
         let mut polls = FuturesUnordered::new();
@@ -154,7 +182,7 @@ impl Replica {
     /// Returns a voter that should take over, and the reason.
     async fn find_successor(
         self: &Arc<Self>,
-        link_delay: Duration,
+        comparison_time: &mut Instant,
     ) -> Result<Option<(Member, &'static str)>> {
         let context = &self.context;
         let mut followers = self.list_followers()?;
@@ -168,7 +196,7 @@ impl Replica {
         // In an unstable group, a voter that was slow recently would soon hand over again.
         let is_stable = self.election_timer.lock().count_excess_terms() == 0;
         if let Some((voter, _)) = followers.iter().find(|(_, report)| {
-            is_much_slower(delay, report.delay)
+            is_much_slower(delay, report.delay, SLOW_DELAY)
                 && (is_stable || report.readiness == Readiness::Ready)
         }) {
             return Ok(Some((
@@ -176,7 +204,7 @@ impl Replica {
                 "its process or metadata drive is slow",
             )));
         }
-        let Some((voter, _)) = followers.first().cloned() else {
+        let Some((voter, report)) = followers.first().cloned() else {
             // No voter may become verified until a leader has replaced a lost one.
             if self.is_divergent() {
                 let voter = self.find_non_divergent_follower()?;
@@ -200,14 +228,24 @@ impl Replica {
         {
             return Ok(Some((voter, "its metadata drive is full")));
         }
-        let connection = PeerConnection {
-            replica: self.clone(),
-            target: voter.clone(),
-        };
-        if !link_delay.is_zero()
-            && let Ok(round_trip) = connection.call_with_term_timeout(MeasureRoundTrip).await
-            && is_much_slower(link_delay, round_trip)
-        {
+        let peers = self.list_voters()?.into_iter().map(|voter| voter.replica);
+        let link = self.contacts.lock().round_trips.estimate_own_link(peers);
+        let is_slower = |round_trip| is_much_slower(link.recent, round_trip, SLOW_ROUND_TRIP);
+        // A comparison takes a further round trip on the slow link. Without one, each voter hands over at
+        // most once during its penalty.
+        let mut is_link_slow =
+            is_slower(link.usual) && is_stable && report.readiness == Readiness::Ready;
+        if !is_link_slow && is_slower(Duration::ZERO) && Instant::now() >= *comparison_time {
+            let connection = PeerConnection {
+                replica: self.clone(),
+                target: voter.clone(),
+            };
+            is_link_slow =
+                (connection.call_with_term_timeout(MeasureRoundTrip).await).is_ok_and(is_slower);
+            *comparison_time = Instant::now() + COMPARISON_INTERVAL;
+        }
+        if is_link_slow {
+            tracing::debug!(group = %self.group, ?link, "the leader's round trips are long");
             context.delays.record_fault();
             return Ok(Some((voter, "its link is slow")));
         }
@@ -217,21 +255,11 @@ impl Replica {
     /// Runs until Raft stops.
     pub async fn transfer_leadership_when_unfit(self: &Arc<Self>) -> Result<()> {
         let mut leadership = self.leadership.subscribe();
-        let (mut link, mut sample_time) = (DelayEstimate::default(), Instant::now());
+        let mut comparison_time = Instant::now();
         loop {
-            if leadership.borrow().is_none() {
-                drop(leadership.wait_for(Option::is_some).await);
-                (link, sample_time) = (DelayEstimate::default(), Instant::now());
-            }
-            sleep(self.context.config.get_heartbeat_interval()).await;
-            if let Some(delay) = self.contacts.lock().take_link_delay() {
-                let delay = self.context.delays.subtract_queueing(delay);
-                link.add_sample(
-                    delay,
-                    std::mem::replace(&mut sample_time, Instant::now()).elapsed(),
-                );
-            }
-            if let Some((voter, reason)) = self.find_successor(link.get_sustained_delay()).await?
+            drop(leadership.wait_for(Option::is_some).await);
+            sleep(self.context.config.get_heartbeat_interval() / CHECKS_PER_HEARTBEAT).await;
+            if let Some((voter, reason)) = self.find_successor(&mut comparison_time).await?
                 && leadership.borrow().is_some()
             {
                 let result = self.hand_over(&voter).await;

@@ -24,6 +24,8 @@ use self::rebuild::RebuildMeter;
 pub use self::schedule::FaultOptions;
 use crate::Cluster;
 
+/// The [`crate::NodeFault::start_ms`] of a fault that starts at the barrier.
+pub const BARRIER_MS: u64 = checkpoint::LEAD_MS;
 /// Lets the drives measure their speed with the timing model on.
 const WARM_UP_DURATION: Duration = Duration::from_secs(5);
 

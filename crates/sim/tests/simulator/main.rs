@@ -15,6 +15,7 @@ mod failover;
 mod fence_model;
 mod fixture;
 mod isolated_nodes;
+mod leader_links;
 mod lease_model;
 mod lost_blocks;
 mod metadata_drives;

@@ -14,7 +14,7 @@ use shinglefs_session::OpenHandle;
 
 use crate::open_inodes::OpenInode;
 use crate::write::{DroppedWrites, ErrorReport, FileBuffer, WriteCharge};
-use crate::{Client, NewInode, RangeLease, WritePosition};
+use crate::{Client, NewInode, RangeLease, ReservedIds, WritePosition};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
@@ -99,6 +99,17 @@ impl Client {
     /// Creates and opens a regular file. Fails with `AlreadyExists` if the name exists.
     /// An empty name creates a file with no link, to which [`Client::create_link`] can add one.
     pub async fn create_file(&self, new_inode: NewInode, access: Access) -> Result<File> {
+        self.create_file_with_ids(new_inode, access, None).await
+    }
+
+    /// Does the same. With `ids`, it fails with `PreconditionFailed` if the file belongs on another shard
+    /// than its directory.
+    pub async fn create_file_with_ids(
+        &self,
+        new_inode: NewInode,
+        access: Access,
+        ids: Option<ReservedIds>,
+    ) -> Result<File> {
         let request = new_inode.into_request(FileKind::Regular)?;
         let (sessions, mut writer_sessions) = (&self.state.sessions, Vec::new());
         if access == Access::ReadWrite {
@@ -106,11 +117,27 @@ impl Client {
             writer_sessions = sessions.list_sessions();
         }
         let creation_time = self.state.pipeline.begin_creation();
-        let (parent, [locations, commit_locations]) =
-            (request.parent, self.predict_lookups(&request));
-        let (handle, CreatedFile { entry, credit }) = sessions
-            .create_file(request, &writer_sessions, &locations)
-            .await?;
+        let (parent, lookups) = (
+            request.parent,
+            self.predict_lookups(&request, ids.is_some()),
+        );
+        let reserved_inode = ids.as_ref().map(|ids| ids.inode);
+        let creation = sessions.create_file(
+            request,
+            &writer_sessions,
+            reserved_inode,
+            &lookups.after_creation,
+        );
+        let result = tokio::select! {
+            biased;
+            result = creation => result,
+            never = self.prefetch_entries(&lookups.during_creation) => never,
+        };
+        (self.state.inode_reservations).record_placement(
+            parent.shard(),
+            result.as_ref().map(|(_, file)| file.entry.attributes.inode),
+        );
+        let (handle, CreatedFile { entry, credit }) = result?;
         let page = ExtentPage {
             attributes: self.record_created_entry(&entry),
             lifetime: entry.lifetime,
@@ -119,7 +146,8 @@ impl Client {
             end_offset: u64::MAX,
             reserved_bytes: 0,
         };
-        let file = self.create_handle(handle, &page, access);
+        let mut file = self.create_handle(handle, &page, access);
+        file.id = ids.map_or(file.id, |ids| ids.file_id);
         file.inode.extent_cache.lock().insert_page(0, page, 0);
         let shard = entry.attributes.inode.shard();
         if let Some(&session) = writer_sessions
@@ -128,7 +156,7 @@ impl Client {
         {
             file.buffer.add_creator_leases(session, creation_time);
             if shard == parent.shard() {
-                file.buffer.expect_lookups(commit_locations);
+                file.buffer.expect_lookups(lookups.after_commit);
             }
         }
         if let Some(credit) = credit {

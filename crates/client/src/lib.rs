@@ -45,6 +45,8 @@ use mmap::PageStore;
 use namespace::acls::AclCache;
 use namespace::directory_scans::DirectoryScans;
 use namespace::name_predictor::NamePredictor;
+use namespace::reserved_ids::InodeReservations;
+pub use namespace::reserved_ids::ReservedIds;
 use open_inodes::OpenInodeTable;
 use read::PrefetchCache;
 use read::byte_cache::ByteCache;
@@ -113,6 +115,7 @@ struct ClientState {
     open_inodes: Mutex<OpenInodeTable>,
     directory_scans: Mutex<DirectoryScans>,
     name_predictor: Mutex<NamePredictor>,
+    inode_reservations: InodeReservations,
 }
 
 impl Client {
@@ -141,6 +144,7 @@ impl Client {
             acl_cache: AclCache::default(),
             open_inodes: Mutex::default(),
             name_predictor: Mutex::default(),
+            inode_reservations: InodeReservations::default(),
             directory_scans: Mutex::new(DirectoryScans::new()),
             sessions,
             cluster,

@@ -58,6 +58,11 @@ impl OpenInodeTable {
         self.next_file_id = self.next_file_id.max(last_id);
     }
 
+    pub fn generate_file_id(&mut self) -> u64 {
+        self.next_file_id += 1;
+        self.next_file_id
+    }
+
     pub fn is_open_expected(&self) -> bool {
         (self.last_open_time).is_some_and(|time| time.elapsed() < OPEN_PREDICTION_DURATION)
     }
@@ -96,9 +101,8 @@ impl Client {
             table.writable_inodes.insert(id, Arc::downgrade(&inode));
             table.write_clock.begin_change(&id);
         }
-        table.next_file_id += 1;
         table.last_open_time = Some(Instant::now());
-        (inode, table.next_file_id)
+        (inode, table.generate_file_id())
     }
 
     /// Whether `id` is open, and has been opened for writing since it was last fully closed.

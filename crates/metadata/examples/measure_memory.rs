@@ -78,6 +78,7 @@ impl Loader {
             last_scanned_tree: None,
             has_trash: false,
             expected_entries: Vec::new(),
+            reserved_inode: None,
             writer: None,
         })))
     }

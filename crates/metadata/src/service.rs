@@ -157,7 +157,7 @@ impl MetadataService {
 
     fn add_operation<M: Mutation>(self: &Arc<Self>, router: &mut Router, wrap: fn(M) -> Operation) {
         self.add_mutation(router, move |leader, id, request| {
-            leader.change_namespace(id, wrap(request), Vec::new(), &[])
+            leader.change_namespace(id, wrap(request), Vec::new(), Default::default())
         });
     }
 
@@ -183,6 +183,7 @@ impl MetadataService {
         self.add_route(router, ShardLeader::get_batch_attributes);
         self.add_route(router, ShardLeader::find_lock_conflict);
         self.add_route(router, ShardLeader::announce_close);
+        self.add_route(router, ShardLeader::reserve_inodes);
         self.add_operation::<CreateInode>(router, Operation::Create);
         self.add_lookups(router, ShardLeader::create_leased_file);
         self.add_operation::<CreateLink>(router, Operation::Link);
@@ -190,14 +191,15 @@ impl MetadataService {
         self.add_operation::<RenameEntry>(router, Operation::Rename);
         self.add_mutation(router, |leader, id, removal: Conditional<RemoveEntry>| {
             let operation = Operation::Remove(removal.request);
-            leader.change_namespace(id, operation, removal.expected_entries, &[])
+            leader.change_namespace(id, operation, removal.expected_entries, Default::default())
         });
         self.add_lookups(
             router,
             |leader, id, rename: Conditional<RenameEntry>| async move {
                 let (operation, entries) =
                     (Operation::Rename(rename.request), rename.expected_entries);
-                let execution = (leader.clone()).change_namespace(id, operation, entries, &[]);
+                let execution =
+                    (leader.clone()).change_namespace(id, operation, entries, Default::default());
                 leader.execute_mutation(id, execution).await
             },
         );

@@ -271,6 +271,18 @@ pub struct CreateLeasedFile {
     pub balance: Option<(Account, Balance)>,
     /// The sender's sessions. The one on the file's shard receives the range leases of the whole file.
     pub writer_sessions: Vec<SessionId>,
+    /// The file's id, from [`ReserveInodes`]. The request fails with `PreconditionFailed` if the file belongs
+    /// on another shard.
+    pub reserved_inode: Option<InodeId>,
+}
+
+/// The number of consecutive ids that one [`ReserveInodes`] takes.
+pub const RESERVED_INODE_COUNT: u64 = 64;
+
+/// Returns the first of the ids that only the caller will use. Unused ids occupy nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReserveInodes {
+    pub shard: ShardId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -600,6 +612,7 @@ define_queries! {
     416: GetXattrs => Vec<(Bytes, Bytes)>, Client, |request| request.inode.shard(), IS_POINT_READ;
     417: FindLockConflict => Option<FileLock>, Client, |request| request.inode.shard();
     427: AnnounceClose => (), Client, |request| request.inode.shard();
+    428: ReserveInodes => InodeId, Client, |request| request.shard;
     450: GetBatchAttributes => Vec<Option<Attributes>>, Client, |request| request.shard;
     418: ListDirectory => Leased<DirectoryPage>, Client, |request| request.directory.shard();
 }

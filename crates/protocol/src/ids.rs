@@ -104,6 +104,10 @@ impl InodeId {
     pub fn shard(self) -> ShardId {
         ShardId((self.0 >> SHARD_SHIFT) as u16)
     }
+
+    pub fn sequence(self) -> u64 {
+        self.0 & ((1 << SHARD_SHIFT) - 1)
+    }
 }
 
 impl AllocationId {

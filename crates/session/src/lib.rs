@@ -321,16 +321,22 @@ impl Sessions {
         }
     }
 
-    /// See [`CreateLeasedFile::writer_sessions`]. It then leases `locations`.
+    /// See [`CreateLeasedFile`]. It then leases `locations`.
     pub async fn create_file(
         &self,
         request: CreateInode,
         writer_sessions: &[SessionId],
+        reserved_inode: Option<InodeId>,
         locations: &[Location],
     ) -> Result<(OpenHandle, CreatedFile)> {
         loop {
             let (pending, file) = self
-                .create_inode(request.clone(), writer_sessions.to_vec(), locations)
+                .create_inode(
+                    request.clone(),
+                    writer_sessions.to_vec(),
+                    reserved_inode,
+                    locations,
+                )
                 .await?;
             let inode = file.entry.attributes.inode;
             if inode.shard() == request.parent.shard() {
@@ -348,6 +354,7 @@ impl Sessions {
         &self,
         mut request: CreateInode,
         writer_sessions: Vec<SessionId>,
+        reserved_inode: Option<InodeId>,
         locations: &[Location],
     ) -> Result<(handles::PendingHandle, CreatedFile)> {
         let link = self.get_link(request.parent.shard());
@@ -357,6 +364,7 @@ impl Sessions {
             request,
             balance: link.credits.find_last_balance(),
             writer_sessions,
+            reserved_inode,
         };
         let file = self
             .mutate_with_lookups(mutation, locations.to_vec())

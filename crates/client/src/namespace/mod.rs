@@ -7,10 +7,12 @@ pub(crate) mod directory_scans;
 pub(crate) mod name_predictor;
 pub(crate) mod publication;
 pub(crate) mod seals;
+pub(crate) mod reserved_ids;
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use shinglefs_protocol::file::{
     Attributes, Conditional, CreateInode, CreateLink, CreatedEntry, FileKind, MAX_NAME_BYTES,
     MAX_SYMLINK_BYTES, ReadSymlink, RemoveEntry, RenameEntry, RenameMode,
@@ -37,6 +39,15 @@ pub struct NewInode {
     pub umask: Option<u16>,
     pub uid: u32,
     pub gid: u32,
+}
+
+/// The lookups that are expected to follow the request for a new file.
+#[derive(Default)]
+pub(crate) struct PredictedLookups {
+    pub during_creation: Vec<Location>,
+    pub after_creation: Vec<Location>,
+    /// After the file's last commit.
+    pub after_commit: Vec<Location>,
 }
 
 impl NewInode {
@@ -196,22 +207,39 @@ impl Client {
         Ok(())
     }
 
-    /// Returns the lookups that are expected after the creation of a file, and after its last commit.
-    pub(crate) fn predict_lookups(&self, request: &CreateInode) -> [Vec<Location>; 2] {
+    /// With `is_directory_unlocked`, further lookups can arrive before the commit of `request`.
+    pub(crate) fn predict_lookups(
+        &self,
+        request: &CreateInode,
+        is_directory_unlocked: bool,
+    ) -> PredictedLookups {
         let (parent, name) = (request.parent, &request.name);
+        let mut lookups = PredictedLookups::default();
         if name.is_empty() {
-            return Default::default();
+            return lookups;
         }
         let mut predictor = self.state.name_predictor.lock();
-        let mut names = vec![name.clone()];
-        names.extend(predictor.predict_target(name));
-        let renamed_names = if names.len() > 1 {
-            names.clone()
-        } else {
-            Vec::new()
+        lookups.after_creation.push((parent, name.clone()));
+        if let Some(target) = predictor.predict_target(name) {
+            lookups.after_creation.push((parent, target));
+            lookups.after_commit.clone_from(&lookups.after_creation);
+        }
+        let names = predictor.record_creation(parent, name);
+        // A single name follows this one on the same thread, or is far ahead in a repeated series.
+        let locations = match is_directory_unlocked && names.len() > 1 {
+            true => &mut lookups.during_creation,
+            false => &mut lookups.after_creation,
         };
-        names.extend(predictor.record_creation(parent, name));
-        [names, renamed_names].map(|names| names.into_iter().map(|name| (parent, name)).collect())
+        locations.extend(names.into_iter().map(|name| (parent, name)));
+        lookups
+    }
+
+    /// Leases `locations`, and then stays pending.
+    pub(crate) async fn prefetch_entries<T>(&self, locations: &[Location]) -> T {
+        let sessions = &self.state.sessions;
+        join_all((locations.iter()).map(|(parent, name)| sessions.look_up(*parent, name, false)))
+            .await;
+        std::future::pending().await
     }
 
     async fn create_inode(&self, request: CreateInode) -> Result<Attributes> {

@@ -46,6 +46,7 @@ pub enum RecordKind {
     DirectoryHandle = 7,
     LockHolder = 8,
     Ttl = 21,
+    EarlyCreate = 20,
 }
 
 pub trait RecordValue: Serialize + DeserializeOwned {

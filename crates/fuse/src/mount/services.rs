@@ -18,6 +18,7 @@ use crate::requests::attributes::InodeAttributes;
 use crate::requests::busy_poll::BusyPoller;
 use crate::requests::directories::DirectoryHandles;
 use crate::requests::dispatch::{Dispatcher, poll_or_spawn};
+use crate::requests::early_creates::EarlyCreates;
 use crate::requests::entries::Entries;
 use crate::requests::files::FileHandles;
 use crate::requests::lock_holders::{Fence, LockHolders};
@@ -34,6 +35,7 @@ pub struct Services {
     pub lock_holders: Arc<LockHolders>,
     pub nodes: Arc<Nodes>,
     pub entries: Arc<Entries>,
+    pub early_creates: Arc<EarlyCreates>,
     pub permissions: Arc<PermissionChecker>,
     pub attributes: Arc<InodeAttributes>,
     pub files: FileHandles,
@@ -85,6 +87,7 @@ impl Services {
                 kernel.loopback.mount_point.device,
             )),
             busy_poller: BusyPoller::default(),
+            early_creates: Arc::new(EarlyCreates::new(client.clone())),
             dispatcher: Arc::new(Dispatcher::new(runtime)),
             files: FileHandles {
                 client: client.clone(),

@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::fs::OFlags;
 use scopeguard::ScopeGuard;
-use shinglefs_client::{Access, Client, File, NewInode};
+use shinglefs_client::{Access, Client, File, NewInode, ReservedIds};
 use shinglefs_protocol::file::{Attributes, FileKind, SetAttributes};
 use shinglefs_protocol::{Error, FileError, InodeId};
 
@@ -27,7 +27,7 @@ use crate::requests::attributes::InodeAttributes;
 use crate::requests::entries::Entries;
 use crate::requests::open_file::OpenFile;
 use crate::requests::permissions::{fetch_access_rules, find_protection_level};
-use crate::requests::privileges::UnprivilegedCaller;
+use crate::requests::privileges::{SETGID, UnprivilegedCaller};
 
 /// The `GETATTR` of a call with a path follows its `LOOKUP` within this time.
 const MAX_PATH_QUERY_DELAY: Duration = Duration::from_secs(1);
@@ -51,6 +51,36 @@ impl OpenRequest {
             time: Instant::now(),
         }
     }
+}
+
+/// A file whose node the kernel gets before its creation; see [`crate::requests::early_creates`].
+pub struct AnnouncedFile {
+    pub ids: ReservedIds,
+    /// The expected ones. A default ACL can make them differ, which the kernel learns within the `open`.
+    attributes: Attributes,
+    cache: Arc<PageCache>,
+    mode: HandleMode,
+    flags: OpenFlags,
+}
+
+impl AnnouncedFile {
+    pub fn get_reply(&self) -> (Attributes, (FileHandle, FopenFlags)) {
+        let flags = get_reply_flags(self.mode, self.flags);
+        (self.attributes, (FileHandle(self.ids.file_id), flags))
+    }
+}
+
+fn get_reply_flags(mode: HandleMode, flags: OpenFlags) -> FopenFlags {
+    let mut reply_flags = FopenFlags::empty();
+    reply_flags.set(
+        FopenFlags::FOPEN_KEEP_CACHE,
+        !has_flag(flags, OFlags::TRUNC),
+    );
+    reply_flags.set(
+        FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES,
+        !mode.is_cached,
+    );
+    reply_flags
 }
 
 pub struct FileHandles {
@@ -177,6 +207,70 @@ impl FileHandles {
         Ok((attributes, handle))
     }
 
+    /// Counts a lookup of a file that is yet to be created. Returns `None` if no id is reserved for it.
+    pub fn announce_file(
+        &self, parent: INodeNo, new_inode: &NewInode, flags: OpenFlags,
+    ) -> Option<AnnouncedFile> {
+        let directory = self.nodes.find_attributes(parent)?;
+        let (ids, time) = (
+            self.client.take_reserved_ids(new_inode.parent)?,
+            self.client.get_time(),
+        );
+        let attributes = Attributes {
+            inode: ids.inode,
+            kind: FileKind::Regular,
+            mode: new_inode.mode & !new_inode.umask.unwrap_or(0),
+            uid: new_inode.uid,
+            gid: match directory.mode & SETGID {
+                0 => new_inode.gid,
+                _ => directory.gid,
+            },
+            link_count: 1,
+            device_number: 0,
+            size_bytes: 0,
+            allocated_bytes: 0,
+            access_time: time,
+            modification_time: time,
+            change_time: time,
+            data_version: 0,
+            acl_digest: None,
+        };
+        (self.nodes).add_lookup(&(parent, new_inode.name.clone()), &attributes);
+        let cache = (self.nodes.find_cache(ids.inode)).expect("a lookup has just been counted");
+        let mode = self.select_mode(None, &cache, flags);
+        Some(AnnouncedFile {
+            ids,
+            attributes,
+            cache,
+            mode,
+            flags,
+        })
+    }
+
+    pub async fn create_announced_file(
+        &self, new_inode: NewInode, announced: AnnouncedFile,
+    ) -> RequestResult<FileHandle> {
+        let AnnouncedFile {
+            ids,
+            cache,
+            mode,
+            flags,
+            ..
+        } = announced;
+        match (self
+            .client
+            .create_file_with_ids(new_inode, get_access(flags), Some(ids)))
+        .await
+        {
+            Ok(file) => self.insert_handle(file, cache, mode, flags).await,
+            // The kernel then resolves the path again, and opens the other mount's file.
+            Err(Error::File(FileError::AlreadyExists)) if !has_flag(flags, OFlags::EXCL) => {
+                Err(Errno::ESTALE.into())
+            }
+            Err(error) => Err(to_entry_error(error)),
+        }
+    }
+
     /// The kernel found no entry, but another mount may have created or removed one since.
     async fn create_or_open(
         &self, location: &Location, new_inode: NewInode, request: OpenRequest,
@@ -272,23 +366,27 @@ impl FileHandles {
     /// But the kernel drops all pages of a file when it maps a direct handle, and some at each write
     /// through one. A direct read loses its bytes if its buffer is in a dropped page. So the handles
     /// that allow stores, and the others of their file, use the cache.
-    fn select_mode(&self, file: &File, cache: &PageCache, flags: OpenFlags) -> HandleMode {
+    ///
+    /// `file` is `None` before its creation.
+    fn select_mode(&self, file: Option<&File>, cache: &PageCache, flags: OpenFlags) -> HandleMode {
         let (may_be_mapped, is_append) = (
             cache.state.lock().may_be_mapped,
             has_flag(flags, OFlags::APPEND),
         );
         // The pages of earlier handles may have dropped bytes, and must not get the old ones back.
         let is_required = has_flag(flags, OFlags::DIRECT)
-            || cache.state.lock().is_mappable() && file.is_incomplete();
+            || cache.state.lock().is_mappable() && file.is_some_and(File::is_incomplete);
         let may_read_directly = self.features.is_direct_handle_mappable;
         let is_direct = match flags.acc_mode() {
             OpenAccMode::O_RDONLY => {
-                let attributes = file.get_cached_attributes();
                 // Beside stores, a small file of one commit is more likely a sample than a new log.
-                let is_sample = attributes.data_version == 1
-                    && !self.client.is_writable(attributes.inode)
-                    && !self.storing_handles.read().is_empty();
-                let is_preferred = self.is_page_cache_bypassed || file.is_volatile() && !is_sample;
+                let is_sample = |file: &File| {
+                    file.get_cached_attributes().data_version == 1
+                        && !self.client.is_writable(cache.inode)
+                        && !self.storing_handles.read().is_empty()
+                };
+                let is_preferred = self.is_page_cache_bypassed
+                    || file.is_none_or(|file| file.is_volatile() && !is_sample(file));
                 may_read_directly && (is_required || is_preferred && !may_be_mapped)
             }
             OpenAccMode::O_WRONLY => is_append || is_required || !may_be_mapped,
@@ -303,27 +401,26 @@ impl FileHandles {
     async fn add_handle(
         &self, file: File, flags: OpenFlags,
     ) -> RequestResult<(FileHandle, FopenFlags)> {
-        let (handle, inode) = (FileHandle(file.id()), file.get_cached_attributes().inode);
+        let inode = file.get_cached_attributes().inode;
         let cache = self.nodes.find_cache(inode).ok_or(Errno::ESTALE)?;
-        let mode = self.select_mode(&file, &cache, flags);
+        let mode = self.select_mode(Some(&file), &cache, flags);
+        let handle = self.insert_handle(file, cache, mode, flags).await?;
+        Ok((handle, get_reply_flags(mode, flags)))
+    }
+
+    async fn insert_handle(
+        &self, file: File, cache: Arc<PageCache>, mode: HandleMode, flags: OpenFlags,
+    ) -> RequestResult<FileHandle> {
+        let handle = FileHandle(file.id());
         if !mode.is_cached {
             file.enable_small_read_cache();
         }
         let open = OpenFile::new(file, cache, mode, flags);
         open.revalidate_cache().await?;
-        let mut reply_flags = FopenFlags::empty();
-        reply_flags.set(
-            FopenFlags::FOPEN_KEEP_CACHE,
-            !has_flag(flags, OFlags::TRUNC),
-        );
-        reply_flags.set(
-            FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES,
-            !mode.is_cached,
-        );
         if open.file.access() == Access::ReadOnly && !open.cache.state.lock().has_pages() {
             open.file.prefetch_small_file();
         }
         self.files.write().insert(handle.0, Arc::new(open));
-        Ok((handle, reply_flags))
+        Ok(handle)
     }
 }

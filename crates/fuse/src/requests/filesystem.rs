@@ -43,6 +43,8 @@ use crate::mount::services::Services;
 use crate::requests::accounting::Call;
 use crate::requests::attributes::AttributeChange;
 use crate::requests::dispatch::RequestKind::{Commit, Mutation, Repeatable, Write};
+use crate::requests::dispatch::poll_or_spawn;
+use crate::requests::early_creates::{CreationReply, EarlyCreate};
 use crate::requests::entries::NewContent;
 use crate::requests::files::{OpenRequest, get_required_access};
 use crate::requests::locks::{create_flock, create_range_lock, send_conflict, set_lock};
@@ -78,7 +80,7 @@ macro_rules! dispatch {
     }};
     (($self:ident, $request:ident, $kind:expr, $node:expr, $reply:ident, $admission:ident), $call:expr, |$services:ident| $operation:expr, $respond:expr, $count_bytes:expr) => {{
         let $services = $self.get_services().clone();
-        let (entries, call) = ($services.entries.clone(), $call);
+        let (reply_services, thread_id, call) = ($services.clone(), $request.pid(), $call);
         let (requester, fence_services) =
             (RequestContext::from_request($request), $services.clone());
         $self.get_services().dispatcher.run_request(
@@ -99,12 +101,13 @@ macro_rules! dispatch {
                 Ok(value) => {
                     let transferred_bytes = $count_bytes(&value);
                     $respond($reply, value);
-                    call.record_reply(&entries.client, transferred_bytes);
+                    call.record_reply(&reply_services.client, transferred_bytes);
                 }
                 Err(error) => {
-                    call.record_reply(&entries.client, 0);
+                    call.record_reply(&reply_services.client, 0);
                     if error.0 == Errno::ESTALE {
-                        entries.expect_retry($node);
+                        reply_services.entries.expect_retry($node);
+                        reply_services.early_creates.expect_retry(thread_id);
                     }
                     $reply.error(error.0)
                 }
@@ -267,6 +270,8 @@ impl Filesystem for FuseFilesystem {
             (self, request, Repeatable, parent, reply),
             Call::start(request, Operation::Lookup),
             |services| {
+                let hash_location = || services.nodes.hash_location(&location);
+                (services.early_creates.wait_for_location(hash_location)).await;
                 let (entry, ttl) = services.entries.look_up_entry(thread_id, location).await?;
                 services.files.record_lookup(&entry.1);
                 (entry, ttl)
@@ -307,6 +312,12 @@ impl Filesystem for FuseFilesystem {
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Stat),
             |services| {
+                if let Some(thread_id) = thread_id {
+                    services
+                        .early_creates
+                        .wait_for_node(node, thread_id)
+                        .await?;
+                }
                 let thread = thread_id.and_then(Caller::from_thread_id);
                 let mut attributes = tokio::select! {
                     biased;
@@ -558,8 +569,37 @@ impl Filesystem for FuseFilesystem {
             RequestContext::from_request(request),
             self.begin_open(request),
         );
+        let services = self.get_services();
+        let admission = (services.dispatcher.gate).create_admission(request, RequestClass::Change);
+        let _context = services.dispatcher.runtime.enter();
+        if admission.is_admitted()
+            && !admission.is_in_doubt
+            && !services.early_creates.may_be_retrying(request.pid())
+            && let Some(file) = services.files.announce_file(parent, &new_inode, flags)
+        {
+            let node = INodeNo(file.ids.inode.0);
+            let creation = services.early_creates.begin_creation(EarlyCreate {
+                node: node.0,
+                handle: file.ids.file_id,
+                thread_id: request.pid(),
+                location: (services.nodes).hash_location(&(parent, new_inode.name.clone())),
+            });
+            send_created_file(reply, file.get_reply());
+            return dispatch!(
+                (self, request, Mutation, node, creation, admission),
+                Call::start(request, Operation::Create),
+                |services| {
+                    let handle = services
+                        .files
+                        .create_announced_file(new_inode, file)
+                        .await?;
+                    services.record_opener(handle, sender, id);
+                },
+                |creation: CreationReply, ()| creation.ok()
+            );
+        }
         dispatch!(
-            (self, request, Mutation, parent, reply),
+            (self, request, Mutation, parent, reply, admission),
             Call::start(request, Operation::Create),
             |services| {
                 let (attributes, handle) =
@@ -793,10 +833,18 @@ impl Filesystem for FuseFilesystem {
 
     /// Replies at once, because an unanswered release occupies one of the kernel's background slots.
     fn release(
-        &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>,
+        &self, _: &Request, node: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>,
         _: bool, reply: ReplyEmpty,
     ) {
-        self.get_services().release_file(handle, || reply.ok());
+        let services = self.get_services();
+        let Some(creation) = services.early_creates.end_creation(node, handle) else {
+            return services.release_file(handle, || reply.ok());
+        };
+        let (_context, services) = (services.dispatcher.runtime.enter(), services.clone());
+        poll_or_spawn(async move {
+            creation.await;
+            services.release_file(handle, || reply.ok());
+        });
     }
 
     fn fsync(

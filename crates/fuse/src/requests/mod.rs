@@ -7,6 +7,7 @@ pub(crate) mod batches;
 pub(crate) mod busy_poll;
 pub(crate) mod directories;
 pub(crate) mod dispatch;
+pub(crate) mod early_creates;
 pub(crate) mod entries;
 pub(crate) mod expected;
 pub(crate) mod files;

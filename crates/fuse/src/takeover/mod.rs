@@ -110,6 +110,7 @@ pub async fn take_over(services: &Arc<Services>, inheritance: &Inheritance) -> i
     (services.dispatcher.gate.has_predecessor_crashed).store(!inheritance.is_drained, SeqCst);
     services.nodes.adopt_nodes(records)?;
     services.entries.ttls.adopt_records(records)?;
+    services.early_creates.adopt_creations(records)?;
     let handles = records.list_values::<RecordedFileHandle>()?;
     let descriptions = Vec::from_iter(handles.iter().map(|(handle, counters)| {
         let mut description = handle.file.clone();

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use shinglefs_protocol::file::ExpectedEntry;
+use shinglefs_protocol::file::{ExpectedEntry, RESERVED_INODE_COUNT, ReserveInodes};
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId, TreeId};
 use tokio::time::Instant;
@@ -20,7 +20,8 @@ use tokio::time::Instant;
 use super::keyed_mutex::KeyedGuard;
 use super::{ShardLeader, SoftGuard};
 use crate::state::{
-    Change, NamespaceChange, Operation, Participant, Plan, Refusal, RequestResult, ShardState,
+    Action, Applied, Change, NamespaceChange, Operation, Participant, Plan, Refusal, RequestResult,
+    ShardState,
 };
 use crate::transaction::{
     FindAncestor, FinishTransaction, GetDecision, PrepareTransaction, ReadEntry, Step,
@@ -82,14 +83,31 @@ struct OpenTransaction {
     guard: SoftGuard,
 }
 
+/// What a mount contributes to a file that it creates and opens.
+#[derive(Default)]
+pub(crate) struct Creator {
+    /// The one on the file's shard becomes its first lease holder.
+    pub writer_sessions: Vec<SessionId>,
+    pub reserved_inode: Option<InodeId>,
+}
+
 impl ShardLeader {
-    /// Of `writer_sessions`, the one on the shard of a new file becomes its first lease holder.
+    pub(crate) async fn reserve_inodes(self: Arc<Self>, _: ReserveInodes) -> Result<InodeId> {
+        match self
+            .propose(Action::ReserveInodes(RESERVED_INODE_COUNT))
+            .await?
+        {
+            Ok(Applied::InodesReserved(first_inode)) => Ok(first_inode),
+            response => unreachable!("reserving inodes yielded {response:?}"),
+        }
+    }
+
     pub(crate) async fn change_namespace(
         self: Arc<Self>,
         id: RequestId,
         mut operation: Operation,
         expected_entries: Vec<ExpectedEntry>,
-        writer_sessions: &[SessionId],
+        creator: Creator,
     ) -> Result<RequestResult> {
         let mut is_placed_below_cap = false;
         if let Operation::Create(request) = &mut operation {
@@ -111,6 +129,10 @@ impl ShardLeader {
                 Operation::Create(request) => request.inode_shard.unwrap_or(self.shard),
                 _ => self.shard,
             };
+            if creator.reserved_inode.is_some() && inode_shard != self.shard {
+                let error = FileError::PreconditionFailed.into();
+                return self.clone().record_failure(id, error).await;
+            }
             let change = Box::new(NamespaceChange {
                 operation: operation.clone(),
                 creation_time: self.environment.get_wall_time().into(),
@@ -123,7 +145,8 @@ impl ShardLeader {
                 is_placed_below_cap,
                 last_scanned_tree: Some(last_scanned_tree),
                 expected_entries: expected_entries.clone(),
-                writer: (writer_sessions.iter().copied())
+                reserved_inode: creator.reserved_inode,
+                writer: (creator.writer_sessions.iter().copied())
                     .find(|session| session.shard() == inode_shard),
             });
             let mut outcome = self.try_operation(id, change, &mut name_guard).await;

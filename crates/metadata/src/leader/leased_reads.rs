@@ -17,6 +17,7 @@ use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{InodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::coordinator::Creator;
 use super::leases::Grant;
 use super::{ShardLeader, SoftState};
 use crate::state::{Operation, ReadScope, ShardState, is_directory};
@@ -195,7 +196,10 @@ impl ShardLeader {
             id,
             Operation::Create(mutation.request),
             Vec::new(),
-            &mutation.writer_sessions,
+            Creator {
+                writer_sessions: mutation.writer_sessions,
+                reserved_inode: mutation.reserved_inode,
+            },
         );
         let entry: CreatedEntry = self.execute_mutation(id, execution).await?;
         let credit =

@@ -92,6 +92,8 @@ pub enum Action {
     PinSegments {
         expiry_ns: u64,
     },
+    /// Skips this many inode ids, which a mount then assigns.
+    ReserveInodes(u64),
 }
 
 /// State that the leader has found to be no longer needed.
@@ -181,6 +183,9 @@ pub struct NamespaceChange {
     /// The first holder of range leases on a new file.
     #[serde(default)]
     pub writer: Option<SessionId>,
+    /// The id of a new file, from [`Action::ReserveInodes`].
+    #[serde(default)]
+    pub reserved_inode: Option<InodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -209,6 +214,8 @@ pub enum Applied {
     },
     Recorded(RequestResult),
     Prepared(Vote),
+    /// It has the first id.
+    InodesReserved(InodeId),
 }
 
 /// Why a command had no effect.

@@ -313,6 +313,11 @@ impl ShardState {
             Action::Prepare(request) => {
                 return self.prepare_intent(context, request).map(Applied::Prepared);
             }
+            Action::ReserveInodes(count) => {
+                let first_inode = InodeId::new(self.shard, self.counters.last_sequence + 1);
+                self.counters.last_sequence += count;
+                return Ok(Applied::InodesReserved(first_inode));
+            }
             Action::Finish(request) => self.finish_intent(context, &request),
             Action::EndSessions(sessions) => self.end_sessions(&sessions),
             Action::SealSegments(segments) => {

@@ -167,6 +167,16 @@ impl ShardState {
             usize::from(shard.0) < MAX_SHARD_COUNT,
             FileError::InvalidArgument,
         )?;
+        if let Some(inode) = change.reserved_inode {
+            let is_reserved = shard == self.shard
+                && inode.shard() == shard
+                && (1..=self.counters.last_sequence).contains(&inode.sequence())
+                && self.get_inode(inode).is_err();
+            check_condition(
+                is_reserved && !is_anonymous(request),
+                FileError::InvalidArgument,
+            )?;
+        }
         let mut template = NewInode {
             shard,
             parent: request.parent,
@@ -202,7 +212,8 @@ impl ShardState {
         }
         // Only the local step holds the id, so the plan of a participant is the same before its vote.
         let target = EntryTarget {
-            inode: find_remote_inode(change)
+            inode: (change.reserved_inode)
+                .or(find_remote_inode(change))
                 .unwrap_or(InodeId::new(shard, self.counters.last_sequence + 1)),
             kind: request.kind,
         };
@@ -384,15 +395,15 @@ impl ShardState {
         }
         self.check_tree_boundary(change, &plan)?;
         self.check_inode_quotas(context, &plan.local_steps)?;
-        if plan
-            .local_steps
-            .iter()
-            .any(|step| matches!(step, Step::CreateInode(_)))
+        if change.reserved_inode.is_none()
+            && (plan.local_steps.iter()).any(|step| matches!(step, Step::CreateInode(_)))
         {
             self.counters.last_sequence += 1;
         }
         self.reset_restored_trees(&plan.local_steps);
-        self.apply_steps(&plan.local_steps, self.counters.last_sequence, context.time);
+        let sequence =
+            (change.reserved_inode).map_or(self.counters.last_sequence, InodeId::sequence);
+        self.apply_steps(&plan.local_steps, sequence, context.time);
         self.record_coordinated_links(change, &plan.local_steps, context.time);
         if !change.participants.is_empty() {
             self.record_applied_transaction(change.transaction, &plan.local_steps);

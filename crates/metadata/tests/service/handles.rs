@@ -25,7 +25,7 @@ async fn unlinked_files_live_across_a_failover_until_their_handles_close() {
     );
     let (created_handle, created) = holder
         .sessions
-        .create_file(build_create(ROOT, "created", None), &[], &[])
+        .create_file(build_create(ROOT, "created", None), &[], None, &[])
         .await
         .unwrap();
     let opened = mount.create_file(ROOT, "opened").await;
@@ -77,7 +77,7 @@ async fn file_that_is_opened_between_a_late_link_and_an_unlink_survives() {
     let mount = cluster.create_mount("mount").await;
     let creation = mount
         .sessions
-        .create_file(build_create(ROOT, "", None), &[], &[]);
+        .create_file(build_create(ROOT, "", None), &[], None, &[]);
     let (handle, created) = creation.await.unwrap();
     let (inode, parent) = (created.entry.attributes.inode, ROOT);
     let link = prepare_step(&mount, Step::AddLink(inode)).await;
@@ -98,7 +98,7 @@ async fn unnamed_file_on_another_shard_is_created_by_a_delayed_mount() {
         let mount = cluster.create_mount("mount").await;
         let mut request = build_create(ROOT, "", None);
         request.inode_shard = Some(ShardId(1));
-        let mut creation = std::pin::pin!(mount.sessions.create_file(request, &[], &[]));
+        let mut creation = std::pin::pin!(mount.sessions.create_file(request, &[], None, &[]));
         while cluster.count_inodes().await == 1 {
             assert!(futures::poll!(&mut creation).is_pending());
             sleep(Duration::from_millis(50)).await;

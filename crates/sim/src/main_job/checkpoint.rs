@@ -151,9 +151,12 @@ impl Rank {
             return Ok(file);
         }
         let path = create_path(directory, format!("{id}.tmp"));
-        let _guard = self.directory_lock.lock().await;
+        let guard = self.directory_lock.lock().await;
         assert_eq!(find_inode(client, &path).await?, None);
-        (client.create_file(describe_inode(&path), Access::ReadWrite)).await
+        // With ids, the mount answers the kernel at once, and the call waits outside the lock.
+        let ids = client.take_reserved_ids(directory);
+        let _guard = ids.is_none().then_some(guard);
+        (client.create_file_with_ids(describe_inode(&path), Access::ReadWrite, ids)).await
     }
 
     async fn publish_file(&self, file: File, number: usize, id: u64) -> Result<()> {

@@ -30,6 +30,7 @@ mod quotas;
 mod racks;
 mod range_leases;
 mod read_errors;
+mod reserved_inodes;
 mod restore;
 mod scarce_segments;
 mod scenarios;

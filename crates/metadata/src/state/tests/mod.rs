@@ -165,6 +165,7 @@ impl TestShard {
             is_placed_below_cap: false,
             last_scanned_tree: None,
             expected_entries: Vec::new(),
+            reserved_inode: None,
             writer: None,
         })
     }

@@ -36,6 +36,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 pub use epoch::get_next_epoch;
+use open_segment::Condition;
 use placement::Placer;
 use pool::Pool;
 pub use task::{FenceTask, OpenTask, ResumeTask, Task};
@@ -193,13 +194,16 @@ impl Allocator {
                 .follow_tables(tables, is_reserved, &mut self.context);
             pool.dispatch_requests(&mut self.context);
         }
-        let lenders = Vec::from_iter((0..pools.len()).filter(|&index| {
-            let mut segments = pools[index].list_lendable_segments(tables, &self.context);
-            segments.next().is_some()
-        }));
+        let [healthy_lenders, lenders] = [Condition::Healthy, Condition::Impaired].map(|worst| {
+            Vec::from_iter((0..pools.len()).filter(|&index| {
+                let mut segments =
+                    pools[index].list_lendable_segments(worst, tables, &self.context);
+                segments.next().is_some()
+            }))
+        });
         for index in 0..pools.len() {
-            pools[index].has_lender = lenders.iter().any(|&lender| lender != index);
-            for &lender_index in &lenders {
+            pools[index].has_lender = healthy_lenders.iter().any(|&lender| lender != index);
+            for &lender_index in healthy_lenders.iter().chain(&lenders) {
                 if let Ok([pool, lender]) = pools.get_disjoint_mut([index, lender_index]) {
                     pool.borrow_stripes(lender, tables, &self.context);
                 }

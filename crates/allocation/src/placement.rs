@@ -146,7 +146,7 @@ impl Placer {
         self.get_last_resort_delay() * u32::from(!has_faulty_node)
     }
 
-    fn get_last_resort_delay(&self) -> Duration {
+    pub fn get_last_resort_delay(&self) -> Duration {
         LAST_RESORT_DELAY * u32::from(!self.usage.is_exhausted)
     }
 

@@ -218,7 +218,22 @@ impl Pool {
         while let Some(waiter) = self.waiters.front()
             && waiter.get_wait_duration(context.now) >= context.placer.get_sharing_delay()
             && waiter.is_admitted(context)
-            && let Some(stripe) = lender.lend_stripe(&waiter.request, tables, context)
+            && let Some(stripe) = (lender.lend_stripe(
+                &waiter.request,
+                Condition::Healthy,
+                tables,
+                context,
+            ))
+            .or_else(|| {
+                // Without any segment of its own, a slow drive is better than none.
+                let is_last_resort = self.refusal.is_some()
+                    && !waiter.is_hedge()
+                    && waiter.get_wait_duration(context.now)
+                        >= context.placer.get_last_resort_delay();
+                is_last_resort.then(|| {
+                    lender.lend_stripe(&waiter.request, Condition::Impaired, tables, context)
+                })?
+            })
             && let Some(waiter) = self.waiters.pop_front()
         {
             let _ = waiter.reply.send(Ok(GrantedStripe {
@@ -231,6 +246,7 @@ impl Pool {
     /// Lists the segments whose tails the mounts of other streams may use.
     pub fn list_lendable_segments(
         &self,
+        worst: Condition,
         tables: &impl ShardTables,
         context: &Context,
     ) -> impl Iterator<Item = &OpenSegment> {
@@ -244,7 +260,8 @@ impl Pool {
             |id| (tables.find_open_segment(id)).is_some_and(|row| row.committed_block_count > 0);
         self.segments.iter().filter(move |segment| {
             can_lend
-                && (segment.phase, segment.condition) == (Phase::Writable, Condition::Healthy)
+                && segment.phase == Phase::Writable
+                && segment.condition <= worst
                 && (self.is_foreground() || has_commit(segment.layout.id))
         })
     }
@@ -252,12 +269,13 @@ impl Pool {
     fn lend_stripe(
         &mut self,
         request: &GrantStripe,
+        worst: Condition,
         tables: &impl ShardTables,
         context: &Context,
     ) -> Option<GrantedStripe> {
         let cell_block_count = context.placer.map.parameters.max_cell_block_count();
         let max_backlog = compute_backlog_cell_count(context) * cell_block_count;
-        let id = (self.list_lendable_segments(tables, context))
+        let id = (self.list_lendable_segments(worst, tables, context))
             .find(|segment| segment.get_backlog() < max_backlog)
             .map(|segment| segment.layout.id)?;
         self.segments.grant_segment_stripe(id, request, context)

@@ -57,6 +57,28 @@ fn cluster_fills_to_its_reserve_at_any_rate_and_from_uneven_start() {
 }
 
 #[test]
+fn mount_without_a_segment_shares_a_tail_on_a_slow_drive_as_a_last_resort() {
+    let mut model = Model::new(10, 1, 100, 1);
+    model.grant_stripe(BULK, 0);
+    (model.reports.iter_mut()).for_each(|report| report.empty_zone_count = 0);
+    set_slow_drives(&mut model, 1);
+    let request = model.build_request(Stream::Staging, 0);
+    let pending = model.send_request(request);
+    model.advance_time(SECOND);
+    assert!(pending.is_empty());
+    let request = GrantStripe {
+        wait_duration: 3 * SECOND,
+        ..model.build_request(Stream::Staging, 0)
+    };
+    let mut pending = model.send_request(request);
+    model.advance_time(SECOND / 10);
+    assert_eq!(
+        pending.try_recv().unwrap().unwrap().layout.columns.len(),
+        10
+    );
+}
+
+#[test]
 fn slow_drives_are_published_only_while_they_are_few() {
     let mut model = Model::new(20, 1, 1000, 7);
     for (slow_count, expected_count) in [(0, 0), (2, 2), (3, 0), (1, 1)] {

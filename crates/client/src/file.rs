@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use shinglefs_protocol::file::{
     Attributes, ChangeRange, CreatedFile, ExtentPage, FileKind, MAX_FILE_SIZE_BYTES,
 };
@@ -12,6 +13,7 @@ use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_session::OpenHandle;
 
+use crate::namespace::rename_turns::RenameTurns;
 use crate::open_inodes::OpenInode;
 use crate::write::{DroppedWrites, ErrorReport, FileBuffer, WriteCharge};
 use crate::{Client, NewInode, RangeLease, ReservedIds, WritePosition};
@@ -31,6 +33,8 @@ pub struct File {
     /// Unlike the inode's, it has this handle's sticky error.
     pub(crate) buffer: FileBuffer,
     has_written: AtomicBool,
+    /// Until the first `close` of a new file whose rename is predicted.
+    rename_turns: Mutex<Option<Arc<RenameTurns>>>,
 }
 
 impl Client {
@@ -148,6 +152,8 @@ impl Client {
         };
         let mut file = self.create_handle(handle, &page, access);
         file.id = ids.map_or(file.id, |ids| ids.file_id);
+        *file.rename_turns.get_mut() =
+            (!lookups.after_commit.is_empty()).then(|| self.state.rename_turns.open_turns(parent));
         file.inode.extent_cache.lock().insert_page(0, page, 0);
         let shard = entry.attributes.inode.shard();
         if let Some(&session) = writer_sessions
@@ -176,6 +182,7 @@ impl File {
         Self {
             buffer: inode.buffer.open_handle(access == Access::ReadWrite),
             has_written: AtomicBool::new(false),
+            rename_turns: Mutex::default(),
             inode,
             id,
             is_closed: AtomicBool::new(false),
@@ -298,7 +305,15 @@ impl File {
         self.inode.flush_with_stores(buffer).await
     }
 
-    /// Does the same for `fsync`. A handle without a write syncs those of earlier handles, so it also
+    /// Call it before the reply to a `close`, whose thread may next wait for the kernel's lock of the directory.
+    pub async fn wait_for_rename_turn(&self) {
+        let turns = self.rename_turns.lock().take();
+        if let Some(turns) = turns {
+            turns.wait_for_turn().await;
+        }
+    }
+
+    /// Does what [`Self::flush`] does, for `fsync`. A handle without a write syncs those of earlier handles, so it also
     /// fails for a drop that only `close` has reported.
     pub async fn sync_data(&self) -> Result<()> {
         (self.flush().await).inspect_err(|_| self.record_error_report(ErrorReport::Explicit))?;

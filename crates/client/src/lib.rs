@@ -45,6 +45,7 @@ use mmap::PageStore;
 use namespace::acls::AclCache;
 use namespace::directory_scans::DirectoryScans;
 use namespace::name_predictor::NamePredictor;
+use namespace::rename_turns::RenameTurnTable;
 use namespace::reserved_ids::InodeReservations;
 pub use namespace::reserved_ids::ReservedIds;
 use open_inodes::OpenInodeTable;
@@ -116,6 +117,7 @@ struct ClientState {
     directory_scans: Mutex<DirectoryScans>,
     name_predictor: Mutex<NamePredictor>,
     inode_reservations: InodeReservations,
+    rename_turns: RenameTurnTable,
 }
 
 impl Client {
@@ -145,6 +147,7 @@ impl Client {
             open_inodes: Mutex::default(),
             name_predictor: Mutex::default(),
             inode_reservations: InodeReservations::default(),
+            rename_turns: RenameTurnTable::default(),
             directory_scans: Mutex::new(DirectoryScans::new()),
             sessions,
             cluster,

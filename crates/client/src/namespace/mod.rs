@@ -7,6 +7,7 @@ pub(crate) mod directory_scans;
 pub(crate) mod name_predictor;
 pub(crate) mod publication;
 pub(crate) mod seals;
+pub(crate) mod rename_turns;
 pub(crate) mod reserved_ids;
 
 use std::time::Duration;
@@ -190,6 +191,8 @@ impl Client {
         check_name(&request.target_name)?;
         let source = (request.source_parent, &request.source_name);
         let target = (request.target_parent, &request.target_name);
+        let _turn =
+            (self.state.rename_turns.find_turns(source.0)).map(|turns| turns.begin_rename());
         self.commit_entry(source).await?;
         if request.mode == RenameMode::Exchange {
             self.commit_entry(target).await?;

@@ -825,7 +825,8 @@ impl Filesystem for FuseFilesystem {
                     let _ = Box::pin(publisher.collect_stores(publisher.list_mapped_files())).await;
                 }
                 call.record_flush(&services, &open, open.flush_descriptor(owner))
-                    .await?
+                    .await?;
+                open.file.wait_for_rename_turn().await
             },
             send_empty
         );

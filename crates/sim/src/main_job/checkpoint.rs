@@ -173,6 +173,7 @@ impl Rank {
                 .await?;
             return file.close().await;
         }
+        file.wait_for_rename_turn().await;
         file.close().await?;
         let directory = self.resolve_directory(number).await?;
         let source = create_path(directory, format!("{id}.tmp"));

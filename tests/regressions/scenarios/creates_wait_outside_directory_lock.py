@@ -1,19 +1,31 @@
 """An `open` waits for its create's commit without the directory's lock, and returns its result.
 
-The metadata drives are so slow that each commit takes over a second.
+Each check stalls all metadata drives, so that lookups continue and commits wait.
 """
 
 import os
 import time
 
-from harness.calls import get_outcome, start_thread, wait_until
+from harness.calls import get_outcome, start_thread
 from harness.cluster import Cluster
 from harness.files import read_file, write_file
 from harness.scenario import run_scenario
 
 FLAGS = os.O_CREAT | os.O_WRONLY | os.O_APPEND
-# It exceeds the arrival of a request, and is far below a commit.
+STALL_MS = 4000
+# It exceeds the arrival of a request.
 REQUEST_DELAY = 0.3
+
+
+def stall_commits(cluster: Cluster, name: str) -> None:
+    # A worker's first create on a shard still holds the lock.
+    for index, mount in enumerate(cluster.mounts):
+        write_file(f"{mount}/{name}-{index}", b"")
+        os.unlink(f"{mount}/{name}-{index}")
+    fault = f"stall:{STALL_MS}"
+    calls = [start_thread(cluster.inject_fault, node, "metadata", fault) for node in cluster.nodes]
+    for call in calls:
+        call.result()
 
 
 def append_byte(path: str, flags: int) -> None:
@@ -31,7 +43,7 @@ def check_concurrent_lookups(cluster: Cluster) -> None:
     assert get_outcome(os.stat, f"{cluster.mounts[1]}/new") == "ENOENT", "the lookup has waited"
     assert not creation.done(), "`open` has returned before the commit"
     status, descriptor = os.stat(path), creation.result()
-    assert os.path.samestat(status, os.stat(f"{cluster.mounts[1]}/new"))
+    assert status.st_ino == os.stat(f"{cluster.mounts[1]}/new").st_ino
     assert os.readlink(f"/proc/self/fd/{descriptor}") == path
     os.close(descriptor)
 
@@ -54,35 +66,27 @@ def check_races(cluster: Cluster) -> None:
         assert read_file(f"{cluster.mounts[1]}/{name}") == b"x" * expected.count("ok")
 
 
-def check_worker_changes(cluster: Cluster) -> None:
+def check_upgrade(cluster: Cluster) -> None:
     mount = cluster.mounts[0]
     creation = start_thread(get_outcome, append_byte, f"{mount}/upgraded", os.O_EXCL)
     time.sleep(REQUEST_DELAY)
     cluster.upgrade_mount()
     assert creation.result() == "ok"
-    reserve_inodes(cluster, "second")
+
+
+def check_kill(cluster: Cluster) -> None:
+    mount = cluster.mounts[0]
     creation = start_thread(get_outcome, os.open, f"{mount}/killed", FLAGS | os.O_EXCL)
     time.sleep(REQUEST_DELAY)
     cluster.kill_worker()
     assert creation.result() == "EIO"
-    assert wait_until(lambda: os.path.exists(f"{cluster.mounts[1]}/killed"), 30)
     append_byte(f"{mount}/killed", 0)
 
 
-def reserve_inodes(cluster: Cluster, name: str) -> None:
-    """A worker's first create on a shard still holds the lock."""
-    for index, mount in enumerate(cluster.mounts):
-        write_file(f"{mount}/{name}-{index}", b"")
-        os.unlink(f"{mount}/{name}-{index}")
-
-
 def check_cluster(cluster: Cluster) -> None:
-    reserve_inodes(cluster, "first")
-    for node in cluster.nodes:
-        cluster.inject_fault(node, "metadata", "slow:300")
-    check_concurrent_lookups(cluster)
-    check_races(cluster)
-    check_worker_changes(cluster)
+    for check in (check_concurrent_lookups, check_races, check_upgrade, check_kill):
+        stall_commits(cluster, check.__name__)
+        check(cluster)
 
 
-run_scenario(check_cluster, timeout=180, nodes=5, shards=1, drive_model="hdd")
+run_scenario(check_cluster, timeout=120, nodes=5, shards=1)

@@ -11,6 +11,7 @@ use shinglefs_sim::main_job::{MainJob, MainJobOptions};
 use shinglefs_sim::{Cluster, ClusterOptions};
 
 use crate::fixture::get_seed;
+use crate::metadata_drives::list_voters;
 
 /// Creates a file as the FUSE adapter does.
 async fn create_file(client: &Client, parent: InodeId, name: String) -> Result<InodeId> {

@@ -319,7 +319,7 @@ impl<'a> CheckpointStore<'a> {
             &checkpoint,
             on_start,
             [
-                ("create", true),
+                ("create", false),
                 ("write", false),
                 ("fsync", false),
                 ("rename", true),

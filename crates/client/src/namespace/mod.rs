@@ -6,9 +6,9 @@ pub(crate) mod directory;
 pub(crate) mod directory_scans;
 pub(crate) mod name_predictor;
 pub(crate) mod publication;
-pub(crate) mod seals;
 pub(crate) mod rename_turns;
 pub(crate) mod reserved_ids;
+pub(crate) mod seals;
 
 use std::time::Duration;
 

@@ -60,7 +60,7 @@ fn files_of_large_directory_still_spread_over_shards() {
     Cluster::start(get_seed(), options).run_on_client(0, async |client| {
         let parent = create_directory_on(&client, &create_path(InodeId::ROOT, "large"), 1).await;
         let (mut remote_count, mut refusal_count) = (0, 0);
-        for index in 0..900 {
+        for index in 0..1400 {
             match create_file(&client, parent, format!("{index:0200}")).await {
                 Ok(inode) => remote_count += u32::from(inode.shard() != parent.shard()),
                 Err(error) => {

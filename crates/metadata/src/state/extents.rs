@@ -419,8 +419,14 @@ impl ShardState {
                 .discarded_ranges
                 .find_range(inode, previous.file_offset)
                 .is_none()
+            && let previous_origin = self.get_origin(inode, &previous)
+            && !self.lease_holders.has_expiry_between(
+                inode,
+                previous_origin.data_version,
+                origin.data_version,
+            )
         {
-            origin = origin.merge_origin(self.get_origin(inode, &previous));
+            origin = origin.merge_origin(previous_origin);
             self.remove_extent(inode, previous, &mut totals);
             extent = merged;
         }

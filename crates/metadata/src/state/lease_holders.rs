@@ -86,6 +86,13 @@ impl LeaseHolders {
         Vec::from_iter((self.expired.range(get_key_range(inode))).map(|(key, _)| *key))
     }
 
+    /// Whether a holder of `inode` has expired between two data versions. It must tell their extents apart.
+    pub(super) fn has_expiry_between(&self, inode: InodeId, first: u64, second: u64) -> bool {
+        let versions = first.min(second)..first.max(second);
+        (self.expired.range(get_key_range(inode)))
+            .any(|(_, holder)| versions.contains(&holder.data_version))
+    }
+
     pub(super) fn record_removal(&mut self, inode: InodeId, range: Range<u64>) {
         for key in (self.list_expired_keys(inode).iter()).filter(|_| !range.is_empty()) {
             self.expired[key].add_removal(range.clone());

@@ -71,6 +71,26 @@ fn expired_holder_learns_exactly_the_later_changes_after_a_snapshot() {
 }
 
 #[test]
+fn later_write_is_not_joined_with_an_extent_from_before_the_expiry() {
+    let mut shard = TestShard::new(ShardId::ROOT);
+    let holder @ (inode, _) = expire_holder(&mut shard);
+    write_range(&mut shard, inode, 100..110);
+    write_range(&mut shard, inode, 110..120);
+    let segment = shard.create_segment().segment;
+    for source in Vec::from_iter(shard.state.list_extents(inode, 95..120)) {
+        let mut copy = build_extent(segment, 0, source.file_offset, source.length_bytes);
+        copy.stripe_offset = source.file_offset as u32;
+        let origin = shard.state.get_origin(inode, &source);
+        shard.state.map_extent_with_origin(inode, copy, origin);
+    }
+    assert_eq!(
+        find_changes(&shard, holder).ranges,
+        Vec::from_iter(Some(100..120))
+    );
+    assert_eq!(shard.state.list_extents(inode, 95..120).count(), 2);
+}
+
+#[test]
 fn many_holes_widen_the_changes_of_an_expired_holder_without_hiding_one() {
     let mut shard = TestShard::new(ShardId::ROOT);
     let holder @ (inode, _) = expire_holder(&mut shard);

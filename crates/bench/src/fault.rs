@@ -16,7 +16,6 @@ use shinglefs_protocol::InodeId;
 use crate::admin::{Admin, ClusterStatus, DriveFault};
 use crate::checkpoint_store::StartHook;
 use crate::harness::Harness;
-use crate::local_cluster::LocalCluster;
 use crate::parallel::{StopFlag, run_threads};
 use crate::settings::{Settings, SetupArguments, parse_seconds};
 use crate::shape::sample_log_uniform;
@@ -222,9 +221,12 @@ impl FaultArguments {
             (MIN_FLAP_PERIOD..=MAX_FLAP_PERIOD).contains(&period),
             "--fault-period is {period:?}, expected {MIN_FLAP_PERIOD:?} to {MAX_FLAP_PERIOD:?}"
         );
+        let needs_signal =
+            |kind: &FaultKind| matches!(kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Flap);
         ensure!(
-            setup.existing_mounts.is_empty(),
-            "--fault needs a cluster that the benchmark starts, not --mount"
+            setup.existing_mounts.is_empty()
+                || setup.emulated_drives && !self.kinds.iter().any(needs_signal),
+            "--fault with --mount needs --emulated-drives, and excludes kill, pause and flap"
         );
         let needs_timing = |kind: &FaultKind| {
             use FaultKind::{DeadDrive, DeadMetadata, Flap, Kill, Pause};
@@ -240,12 +242,12 @@ impl FaultArguments {
     /// Draws the faults of a round whose first job uses `directory`.
     pub fn draw_faults(
         &self,
-        cluster: &LocalCluster,
+        harness: &Harness,
         directory: &Path,
         seed: u64,
     ) -> Result<Vec<NodeFault>> {
-        let leaders = find_leaders(cluster, directory)?;
-        Ok(self.assign_faults(cluster.options().node_count, leaders, seed))
+        let leaders = find_leaders(harness, directory)?;
+        Ok(self.assign_faults(harness.settings.cluster.node_count, leaders, seed))
     }
 
     fn assign_faults(&self, node_count: usize, leaders: [usize; 2], seed: u64) -> Vec<NodeFault> {
@@ -329,8 +331,11 @@ impl NodeFault {
     }
 
     /// Returns the drives that have the fault, as `drive-fault` names them.
-    fn list_drive_faults(self, cluster: &LocalCluster) -> Vec<(String, DriveFault)> {
-        let (data_drives, metadata) = (0..cluster.options().drives_per_node, "metadata".to_owned());
+    fn list_drive_faults(self, harness: &Harness) -> Vec<(String, DriveFault)> {
+        let (data_drives, metadata) = (
+            0..harness.settings.cluster.drives_per_node,
+            "metadata".to_owned(),
+        );
         match self.fault {
             Fault::Slow { factor } => Vec::from_iter(
                 data_drives.map(|drive| (drive.to_string(), DriveFault::Slow { factor })),
@@ -361,45 +366,49 @@ impl NodeFault {
         }
     }
 
-    fn set_link_fault(self, cluster: &LocalCluster, mut options: Vec<String>) -> Result<()> {
+    fn set_link_fault(self, harness: &Harness, mut options: Vec<String>) -> Result<()> {
         options.push(format!("--node={}", self.node));
-        set_link_fault(cluster.admin(), self.round_trip_ms, options)
+        set_link_fault(harness.require_admin()?, self.round_trip_ms, options)
     }
 
     /// Injects the fault. For a flapping node, it returns once `stop` is set.
-    fn inject_fault(self, cluster: &LocalCluster, stop: &StopFlag) -> Result<()> {
+    fn inject_fault(self, harness: &Harness, stop: &StopFlag) -> Result<()> {
         while let Fault::Flap { period_ms, .. } = self.fault
             && !stop.is_set()
         {
             let half_period = Duration::from_millis(period_ms) / 2;
-            cluster.pause_node(self.node)?;
+            harness.require_cluster()?.pause_node(self.node)?;
             stop.sleep_until(Instant::now() + half_period);
-            cluster.resume_node(self.node)?;
+            harness.require_cluster()?.resume_node(self.node)?;
             stop.sleep_until(Instant::now() + half_period);
         }
-        for (drive, fault) in self.list_drive_faults(cluster) {
-            cluster.admin().set_drive_fault(self.node, drive, fault)?;
+        for (drive, fault) in self.list_drive_faults(harness) {
+            harness
+                .require_admin()?
+                .set_drive_fault(self.node, drive, fault)?;
         }
         match (self.fault, self.list_link_options()) {
-            (Fault::Kill, _) => cluster.kill_node(self.node),
-            (Fault::Pause, _) => cluster.pause_node(self.node),
+            (Fault::Kill, _) => harness.require_cluster()?.kill_node(self.node),
+            (Fault::Pause, _) => harness.require_cluster()?.pause_node(self.node),
             (_, options) if options.is_empty() => Ok(()),
-            (_, options) => self.set_link_fault(cluster, options),
+            (_, options) => self.set_link_fault(harness, options),
         }
     }
 
     /// Ends any fault but a kill.
-    fn clear_fault(self, cluster: &LocalCluster) -> Result<()> {
+    fn clear_fault(self, harness: &Harness) -> Result<()> {
         if matches!(self.fault, Fault::Pause) {
-            cluster.resume_node(self.node)?;
+            harness.require_cluster()?.resume_node(self.node)?;
         }
-        for (drive, _) in self.list_drive_faults(cluster) {
-            (cluster.admin()).set_drive_fault(self.node, drive, DriveFault::Clear)?;
+        for (drive, _) in self.list_drive_faults(harness) {
+            harness
+                .require_admin()?
+                .set_drive_fault(self.node, drive, DriveFault::Clear)?;
         }
         if self.list_link_options().is_empty() {
             return Ok(());
         }
-        self.set_link_fault(cluster, Vec::new())
+        self.set_link_fault(harness, Vec::new())
     }
 }
 
@@ -411,7 +420,7 @@ fn set_link_fault(admin: &Admin, round_trip_ms: u16, mut options: Vec<String>) -
 
 /// Runs `work` under `faults`. Its hook injects those without a lead `signal_delay` after the barrier.
 pub fn run_with_faults<T>(
-    cluster: &LocalCluster,
+    harness: &Harness,
     faults: &[NodeFault],
     signal_delay: Duration,
     work: impl FnOnce(StartHook) -> Result<T>,
@@ -420,7 +429,7 @@ pub fn run_with_faults<T>(
     let inject_faults = |is_selected: fn(&NodeFault) -> bool| {
         let faults = Vec::from_iter(faults.iter().copied().filter(is_selected));
         run_threads(faults.len(), stop, |index| {
-            faults[index].inject_fault(cluster, stop)
+            faults[index].inject_fault(harness, stop)
         })
         .map(drop)
     };
@@ -443,21 +452,21 @@ pub fn run_with_faults<T>(
             .expect("a fault thread panicked")
             .and(output)
     })?;
-    (faults.iter()).try_for_each(|fault| fault.clear_fault(cluster))?;
+    (faults.iter()).try_for_each(|fault| fault.clear_fault(harness))?;
     for fault in faults
         .iter()
         .filter(|fault| matches!(fault.fault, Fault::Kill))
     {
-        cluster.start_missing_processes()?;
+        harness.require_cluster()?.start_missing_processes()?;
         if fault.round_trip_ms > 0 {
-            fault.set_link_fault(cluster, Vec::new())?;
+            fault.set_link_fault(harness, Vec::new())?;
         }
     }
     Ok(output)
 }
 
 /// Returns the nodes that lead the metadata shard of `directory` and the cluster map.
-fn find_leaders(cluster: &LocalCluster, directory: &Path) -> Result<[usize; 2]> {
+fn find_leaders(harness: &Harness, directory: &Path) -> Result<[usize; 2]> {
     let shard = InodeId(directory.metadata()?.ino()).shard();
     let get_leaders = |status: &ClusterStatus| {
         let shard_status = status
@@ -466,7 +475,8 @@ fn find_leaders(cluster: &LocalCluster, directory: &Path) -> Result<[usize; 2]> 
             .find(|status| status.shard == shard.0)?;
         Some([shard_status.leader?, status.cluster_map.leader?])
     };
-    let status = (cluster.admin())
+    let status = harness
+        .require_admin()?
         .wait_for_status(LEADER_TIMEOUT, |status| get_leaders(status).is_some())
         .with_context(|| format!("{shard} or the cluster map has no leader"))?;
     Ok(get_leaders(&status).expect("the condition held"))

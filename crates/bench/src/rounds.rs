@@ -268,15 +268,14 @@ impl<O: Operation> Series<'_, O> {
             // The background load starts, or catches up after the preparation.
             background.sleep_until(Instant::now() + self.interval / 4)?;
             let mut faults = Vec::new();
-            let times = if self.faulty_rounds.contains(&number) {
-                let cluster = harness.require_cluster()?;
+            let times = if self.faulty_rounds.contains(&number) && harness.hosts.is_first_host() {
                 let directory = self.operation.prepare_directory(store)?;
-                faults = self.faults.draw_faults(cluster, &directory, seed)?;
+                faults = self.faults.draw_faults(harness, &directory, seed)?;
                 let earlier_seconds = records
                     .iter()
                     .map(|record| record.times.get_total_seconds());
                 let delay = Duration::from_secs_f64(earlier_seconds.fold(f64::MAX, f64::min) / 3.0);
-                run_with_faults(cluster, &faults, delay, |on_start| {
+                run_with_faults(harness, &faults, delay, |on_start| {
                     self.run_recorded_round(store, background, on_start)
                 })?
             } else {

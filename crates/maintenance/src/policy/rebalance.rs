@@ -7,8 +7,10 @@ use shinglefs_protocol::segment::{Segment, SegmentState};
 use super::repair::ColumnFaults;
 use super::topology::Topology;
 
-/// Returns the column on the fullest node, and of those the one with the most live bytes, which the
-/// cleaner will copy last. The move leaves that node no emptier than `destination`, so it is not undone.
+/// Returns a column on the fullest node. The move leaves that node no emptier than `destination`, so it is not undone.
+///
+/// It prefers live bytes, which the cleaner will copy last, but only up to three quarters of a segment. The
+/// fullest segments hold data that is only read, and a drive that received nothing else would be overloaded.
 pub fn select_move<'a>(
     segments: impl Iterator<Item = &'a Segment>,
     destination: MoveDestination,
@@ -21,6 +23,7 @@ pub fn select_move<'a>(
         segment.state == SegmentState::Sealed && faults.is_transient() && !faults.is_unreadable()
     };
     let rack_rule = topology.get_rack_rule();
+    let max_ranked_bytes = topology.parameters.max_segment_payload_bytes() / 4 * 3;
     let mut candidates = Vec::new();
     for segment in segments.filter(is_movable) {
         for (column, drive) in (0..).zip(segment.layout.list_drives()) {
@@ -37,7 +40,7 @@ pub fn select_move<'a>(
                 let empty_fraction = empty_count as f32 / space.zone_count as f32;
                 candidates.push((
                     empty_fraction,
-                    segment.live_bytes,
+                    segment.live_bytes.min(max_ranked_bytes),
                     (segment.layout.id, column),
                 ));
             }
@@ -66,7 +69,7 @@ mod tests {
         drive: u64,
         empty_fraction: f32,
     ) -> Option<(SegmentId, u8)> {
-        let segments = [(1, 10, 0.5), (2, 10, 0.9), (3, 4, 1.0)]
+        let segments = [(1, 10, 0.5), (2, 10, 0.9), (3, 4, 1.0), (4, 10, 1.0)]
             .map(|(id, width, live)| create_segment(id, width, live));
         let create_space = |node| NodeSpace {
             zone_count: 100,
@@ -89,7 +92,7 @@ mod tests {
     }
 
     #[test]
-    fn move_takes_fullest_segment_from_fullest_node() {
+    fn move_takes_first_mostly_live_segment_from_fullest_node() {
         assert_eq!(select_test_move(10, 0.5), Some((SegmentId(2), 4)));
     }
 

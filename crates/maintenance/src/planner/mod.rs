@@ -25,7 +25,8 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::policy::cleaning::{
-    MIN_SCORE_RATIO, MIN_URGENT_SCORE, compute_max_task_count, compute_task_count,
+    MIN_SCORE_RATIO, MIN_URGENT_SCORE, compute_max_task_count, compute_shard_task_limit,
+    compute_task_count,
 };
 use crate::policy::rebalance::select_move;
 use crate::policy::repair::{ColumnFaults, Repair, select_repair};
@@ -507,16 +508,21 @@ impl Planner {
             .usage
             .sum_shards(|shard| shard.maintenance.pending_reset_count);
         // A victim that is being copied has no score, so every shard in turn has the best one.
-        let free_task_count = max_task_count
-            .saturating_sub(other_task_count as usize)
-            .max(1);
+        let total_task_count =
+            (self.usage).sum_shards(|shard| shard.maintenance.cleaning_task_count);
+        let task_limit = compute_shard_task_limit(
+            max_task_count,
+            (total_task_count - other_task_count) as usize,
+            other_task_count as usize,
+            self.count_shards(),
+        );
         let task_count = compute_task_count(
             self.get_deficit()
                 .saturating_sub(reset_count + self.count_retained_segments()),
             max_task_count,
             comparable_count + 1,
         )
-        .min(free_task_count);
+        .min(task_limit);
         while self.tasks.count_tasks(TaskKind::Cleaning) < task_count
             && let Some((_, segment)) =
                 (self.survey.victims).pop_front_if(|victim| victim.0 >= min_score)

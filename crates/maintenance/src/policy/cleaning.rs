@@ -11,6 +11,8 @@ use super::layout::PADDING_DIVISOR;
 const MIN_GENERATIONAL_FREE_SEGMENT_COUNT: u64 = 64;
 /// A copy reads from ten drives while it writes to ten.
 const DRIVES_PER_TASK: usize = 20;
+/// Urgent victims double the cleaning tasks, and as many conversions run beside them.
+const PEAK_TASK_FACTOR: usize = 4;
 /// A shard cleans a victim only if it scores at least this fraction of the cluster's best.
 pub const MIN_SCORE_RATIO: f64 = 0.7;
 /// Above any result of [`score_victim`].
@@ -86,6 +88,27 @@ pub fn compute_max_task_count(
         .min(2 * worker_count)
 }
 
+/// Returns the number of copies among which a worker divides its memory: its share of the cluster's peak.
+///
+/// A copy waits for the busiest of its drives, so one with a larger window is hardly faster.
+pub fn compute_worker_copy_count(drive_count: usize, worker_count: usize) -> usize {
+    (PEAK_TASK_FACTOR * drive_count / DRIVES_PER_TASK / worker_count.max(1)).max(1)
+}
+
+/// Returns the most cleaning tasks that one shard may run, given the counts that the shards have reported.
+///
+/// All shards decide on the same reports, so each adds only its part of the unused tasks.
+pub fn compute_shard_task_limit(
+    max_task_count: usize,
+    own_task_count: usize,
+    other_task_count: usize,
+    shard_count: usize,
+) -> usize {
+    let available_count = max_task_count.saturating_sub(other_task_count);
+    let unused_count = available_count.saturating_sub(own_task_count);
+    (available_count - unused_count + unused_count.div_ceil(shard_count)).max(1)
+}
+
 /// Returns one shard's share of the tasks that a deficit of writable segments calls for.
 pub fn compute_task_count(
     deficit_segment_count: u64,
@@ -137,6 +160,25 @@ mod tests {
     fn survivors_share_one_generation_in_little_free_space() {
         assert_eq!(select_generation(Stream::Staging, 63), OLDEST_GENERATION);
         assert_eq!(select_generation(Stream::Bulk(Lifetime::Short), 63), 0);
+    }
+
+    #[test]
+    fn shards_that_decide_at_once_stay_within_the_task_limit() {
+        let mut task_counts = [0; 16];
+        for max_task_count in [96, 192, 96] {
+            let total_count: usize = task_counts.iter().sum();
+            task_counts = task_counts.map(|count| {
+                compute_shard_task_limit(max_task_count, count, total_count - count, 16)
+            });
+            let total_count: usize = task_counts.iter().sum();
+            assert!(total_count <= max_task_count, "{task_counts:?}");
+        }
+    }
+
+    #[test]
+    fn only_shard_with_victims_reaches_the_task_limit() {
+        let task_count = (0..50).fold(0, |count, _| compute_shard_task_limit(92, count, 0, 16));
+        assert_eq!(task_count, 92);
     }
 
     #[test]

@@ -24,6 +24,11 @@ impl MemoryBudget {
         }
     }
 
+    /// Returns the largest length of which `holder_count` reservations fit at once.
+    pub fn get_share_bytes(&self, holder_count: usize) -> usize {
+        self.permit_count as usize / holder_count * PERMIT_BYTES
+    }
+
     /// Waits in arrival order. A request above the limit takes the whole budget.
     pub async fn reserve_bytes(&self, length_bytes: usize) -> SemaphorePermit<'_> {
         let permit_count = length_bytes

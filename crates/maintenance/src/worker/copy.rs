@@ -28,6 +28,7 @@ use shinglefs_segment::{SegmentWriter, WrittenPiece};
 
 use super::destination::reserve_destination;
 use super::{STEP_TIMEOUT, Worker};
+use crate::policy::cleaning::compute_worker_copy_count;
 use crate::policy::layout::{
     ColumnRun, Fragment, Piece, StripePacker, plan_reads, select_short_extents,
     take_long_lived_extents,
@@ -36,7 +37,7 @@ use crate::query::{find_segment, list_live_extents, query_shard, run_with_timeou
 
 /// Bytes in memory per byte of a window: its payload, the blocks being read, and the previous window,
 /// which is being written.
-pub const MEMORY_FACTOR: usize = 3;
+const MEMORY_FACTOR: usize = 3;
 /// A victim with more extents takes several tasks.
 const MAX_TASK_EXTENT_COUNT: usize = 1 << 19;
 /// A shard serves nothing while it applies a commit. This many moves take about 2 ms.
@@ -84,6 +85,14 @@ impl Worker {
             }),
             _ => Ok(()),
         }
+    }
+
+    /// Returns the most live bytes that one copy reads before it writes them.
+    fn compute_window_bytes(&self) -> usize {
+        let map = self.cluster.get_map();
+        let copy_count = compute_worker_copy_count(map.drives.len(), map.nodes.len());
+        (self.copy_memory.get_share_bytes(copy_count) / MEMORY_FACTOR)
+            .max(map.parameters.max_stripe_payload_bytes())
     }
 
     /// Fails if `layout` cannot be decoded, and `extents` have bytes in an absent column. A copy of the
@@ -166,10 +175,7 @@ impl Worker {
 impl Copy<'_> {
     async fn copy_windows(&self, mut extents: &[(InodeId, Extent)]) -> Result<()> {
         let parameters = self.worker.cluster.get_map().parameters;
-        let window_bytes = self
-            .worker
-            .window_bytes
-            .max(parameters.max_stripe_payload_bytes());
+        let window_bytes = self.worker.compute_window_bytes();
         let total_bytes: usize = extents
             .iter()
             .map(|(_, extent)| extent.length_bytes as usize)

@@ -26,8 +26,6 @@ pub struct Worker {
     pub cluster: ClusterClient,
     sessions: Sessions,
     reader: SegmentReader,
-    /// The most live bytes that one copy task reads before it writes them.
-    window_bytes: usize,
     copy_memory: MemoryBudget,
     repair_memory: MemoryBudget,
     /// Separate, so that an urgent repair never waits for a throttled one.
@@ -41,7 +39,6 @@ impl Worker {
             sessions: Sessions::for_worker(cluster.clone()),
             reader: SegmentReader::new(cluster.clone()),
             cluster,
-            window_bytes: config.cleaner_memory_bytes / copy::MEMORY_FACTOR,
             copy_memory: MemoryBudget::new(config.cleaner_memory_bytes),
             repair_memory: MemoryBudget::new(config.repair_memory_bytes / 3 * 2),
             urgent_repair_memory: MemoryBudget::new(config.repair_memory_bytes / 3),

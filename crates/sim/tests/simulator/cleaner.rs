@@ -1,11 +1,15 @@
 //! The cleaner on a cluster that has lost drives.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
+use futures::future::join_all;
 use shinglefs_client::Client;
 use shinglefs_protocol::cluster::ClusterStatus;
 use shinglefs_protocol::drive::IoClass;
-use shinglefs_protocol::segment::{OLDEST_GENERATION, Stream};
+use shinglefs_protocol::maintenance::SealSegment;
+use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, Stream};
+use shinglefs_protocol::worker::CleanSegment;
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, InodeId, ShardId};
 use shinglefs_segment::SegmentWriter;
 use shinglefs_session::Sessions;
@@ -14,8 +18,8 @@ use shinglefs_sim::files::{
     create_directory_on, create_path, generate_content, remove_path, write_file,
 };
 use shinglefs_sim::{Cluster, ClusterOptions};
-use shinglefs_zone::{DeviceGeometry, Fault};
-use tokio::time::timeout;
+use shinglefs_zone::{DeviceGeometry, Fault, TimingModel};
+use tokio::time::{Instant, timeout};
 
 use crate::fixture::{
     STRIPE_BYTES, fill_cluster, get_log_level, get_path, get_seed, list_live_segments,
@@ -284,4 +288,50 @@ fn available_bytes_exclude_the_segments_of_idle_shards() {
         "written_bytes={written_bytes}, available_bytes={}",
         usage.available_bytes()
     );
+}
+
+#[test]
+fn node_with_many_drives_runs_two_copies_at_once() {
+    const ZONE_BYTES: usize = 256 << 10;
+    let mut options = ClusterOptions {
+        node_count: 11,
+        data_drives_per_node: 10,
+        shard_count: 1,
+        data_drive_timing: Some(TimingModel::for_hard_disk(1024)),
+        adjust_node_options: |options| options.maintenance.cleaner_memory_bytes = 3 * ZONE_BYTES,
+        ..ClusterOptions::default()
+    };
+    options.data_geometry.zone_size_bytes = ZONE_BYTES as u64;
+    let mut cluster = Cluster::start(6, options);
+    // Its host has the role that a planner needs.
+    cluster.kill_process(10);
+    cluster.run_for(Duration::from_secs(3));
+    let lengths = [32 * ZONE_BYTES];
+    write_files(&mut cluster, &lengths);
+    let mut victims = list_live_segments(&mut cluster);
+    victims.sort_by_key(|segment| Reverse(segment.live_bytes));
+    victims.truncate(2);
+    let task = cluster.start_client(10, async move |client| {
+        let (cluster, start_time) = (client.cluster(), Instant::now());
+        let map = cluster.get_map();
+        let worker = &map.nodes.values().next().unwrap().address;
+        let copies = victims.into_iter().map(async |Segment { layout, .. }| {
+            let seal = SealSegment { segment: layout.id };
+            cluster.call_shard(&seal).await.unwrap();
+            let request = CleanSegment {
+                layout,
+                generation: 0,
+                class: IoClass::Clean,
+            };
+            let call = (cluster.rpc()).call(worker, &request, Duration::from_secs(60));
+            call.await.unwrap();
+            start_time.elapsed().as_secs_f64()
+        });
+        join_all(copies).await
+    });
+    let durations = cluster.wait_for_task("two copies", task);
+    // In sequence, one copy would end after half the time of the other.
+    let ratio = durations[0] / durations[1];
+    assert!((0.7..1.4).contains(&ratio), "durations={durations:?}");
+    verify_files(&mut cluster, &lengths);
 }

@@ -16,7 +16,9 @@ use crate::hosts::HostGroup;
 use crate::parallel::{Progress, StopFlag, run_threads};
 use crate::settings::Settings;
 use crate::shape::{Shape, Workload};
-use crate::slowest_rank::{SlowestRank, Step, measure_longest_stall, read_wait_history};
+use crate::slowest_rank::{
+    SlowestRank, Step, measure_longest_stall, measure_steal, read_wait_history,
+};
 
 const RECENT_COUNT: i64 = 3;
 const MILESTONE_INTERVAL: i64 = 5;
@@ -224,8 +226,11 @@ impl<'a> CheckpointStore<'a> {
             end_flag.set();
             times.and_then(|times| finish(state).map(|()| (root, times)))
         };
-        let (times, host_stall) = std::thread::scope(|scope| {
-            let stall_probe = scope.spawn(|| measure_longest_stall(*start.wait(), &end_flag));
+        let (times, (host_stall, host_steal_fraction)) = std::thread::scope(|scope| {
+            let stall_probe = scope.spawn(|| {
+                let start = *start.wait();
+                measure_steal(|| measure_longest_stall(start, &end_flag))
+            });
             let threads = scope.spawn(|| run_threads(ranks.len(), &StopFlag::default(), run_rank));
             start_barrier.wait();
             // Placeholders are not timed.
@@ -254,6 +259,7 @@ impl<'a> CheckpointStore<'a> {
                 step_seconds: times.to_vec(),
                 steps: Vec::new(),
                 host_stall_seconds: host_stall.as_secs_f64(),
+                host_steal_fraction,
             }));
         if let Some(rank) = &mut slowest_rank {
             let index = (ranks.iter()).position(|id| (id.job, id.index) == (rank.job, rank.rank));

@@ -435,7 +435,15 @@ pub fn run_with_faults<T>(
     };
     let inject_late_faults = |start: Instant| {
         std::thread::sleep(signal_delay.saturating_sub(start.elapsed()));
-        inject_faults(|fault| fault.get_lead().is_none())
+        inject_faults(|fault| fault.get_lead().is_none())?;
+        if faults.iter().any(|fault| fault.get_lead().is_none()) {
+            // A command can take longer than the rest of the round.
+            eprintln!(
+                "injected faults until {:.3?} after the barrier",
+                start.elapsed()
+            );
+        }
+        Ok(())
     };
     inject_faults(|fault| {
         fault.get_lead().is_some() && !matches!(fault.fault, Fault::Flap { .. })

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use procfs::{CurrentSI, KernelStats};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::activity::wait_history::{WAIT_HISTORY_XATTR, WaitHistory, WaitTimes};
 use shinglefs_protocol::codec;
@@ -44,6 +45,8 @@ pub struct SlowestRank {
     pub steps: Vec<StepTimes>,
     /// From [`measure_longest_stall`], on the rank's host.
     pub host_stall_seconds: f64,
+    /// The share of that host's CPU demand that its hypervisor withheld during the round.
+    pub host_steal_fraction: f64,
 }
 
 /// Returns the history of the mount at `root`, and the time to which its ages refer. Another filesystem
@@ -122,7 +125,11 @@ impl fmt::Display for SlowestRank {
             formatter,
             " host {host} stalled {:.3} s",
             self.host_stall_seconds
-        )
+        )?;
+        match 100.0 * self.host_steal_fraction {
+            percent @ 1.0.. => write!(formatter, ", steal {percent:.0}%"),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -137,6 +144,20 @@ pub fn measure_longest_stall(start: Instant, stop: &StopFlag) -> Duration {
         longest_stall = longest_stall.max(elapsed.saturating_sub(STALL_PROBE_INTERVAL));
     }
     longest_stall
+}
+
+/// Also returns the share of this host's CPU demand that the hypervisor withheld while `work` ran. It
+/// does so in slices that are too short for [`measure_longest_stall`].
+pub fn measure_steal<T>(work: impl FnOnce() -> T) -> (T, f64) {
+    let read_ticks = || {
+        KernelStats::current().map_or([0; 2], |KernelStats { total, .. }| {
+            let used_ticks = total.user + total.nice + total.system;
+            [total.steal.unwrap_or(0), used_ticks]
+        })
+    };
+    let (before, output, after) = (read_ticks(), work(), read_ticks());
+    let [stolen, used] = [0, 1].map(|index| after[index].saturating_sub(before[index]) as f64);
+    (output, stolen / (stolen + used).max(1.0))
 }
 
 #[cfg(test)]
@@ -154,6 +175,7 @@ mod tests {
             step_seconds: step_seconds.to_vec(),
             steps: Vec::new(),
             host_stall_seconds: 0.0,
+            host_steal_fraction: 0.0,
         }
     }
 
@@ -174,6 +196,8 @@ mod tests {
         let expected = "slowest rank 7 of job 0 on mount 0: create 1.000 (kernel lock 0.75, drives 0.50), \
                         fsync 1.000 (drives 0.75), host 0 stalled 0.000 s";
         assert_eq!(rank.to_string(), expected);
+        rank.host_steal_fraction = 0.42;
+        assert_eq!(rank.to_string(), format!("{expected}, steal 42%"));
     }
 
     #[test]

@@ -33,11 +33,11 @@ def list_scripts():
 
 
 def measure_idle_fraction():
-    """Time that a hypervisor steals is not idle."""
+    """Time of niced processes is idle, and time that a hypervisor steals is not."""
 
     def read_ticks():
         ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
-        return ticks[3] + ticks[4], sum(ticks)
+        return ticks[1] + ticks[3] + ticks[4], sum(ticks)
 
     idle_before, total_before = read_ticks()
     time.sleep(IDLE_SAMPLE_SECONDS)

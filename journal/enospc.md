@@ -27,8 +27,13 @@ A victim stops counting after five failures for lack of a destination. Failures 
 
 A defect that stops the cleaner now stalls writers, where it gave them an error after a minute or two. So does a node that stays in maintenance while the other nodes are full.
 
-## Open
+## Tiny clusters
 
-Simulator seed 10000213 of b4d3a49d ends with `the cluster is full`, and so is never healthy. Its zones have seven rows, so up to a seventh of a segment is unreclaimable, and its ballast fills 85% and shrinks only above 90%.
-The probable cause is that this reserve is now reported. That is not confirmed: the next step is to compare `reserved_bytes` with the empty zones at the end of that seed.
-If they agree, the ballast's threshold must include the reserve. One known error of the measure is that a segment above the full width counts as zero overhead, although its overhead is negative.
+Five of about 370 simulator seeds on adb774ff ended with `the cluster is full`, all among those that are kept 85% full. There were three causes.
+
+- `status` called any cluster full below 1 MiB, which is 7% of those. The limit is now at most 1% of the capacity.
+- A zone of seven rows loses half a row on average: 6.5 kB for each segment of 86 kB in seed 10100096. The reserve was then 11 to 17%, and the clusters were truly full, while the ballast shrank only above 90%.
+  It now also shrinks while a reserve above 7% leaves under 3% available. A stalled cleaner does not raise the reserve, so it still fails a seed.
+- In seed 10100306, the writes in flight at the end of the load then added 3.6%. So the audit accepts that one message above 85% of live data. Waiting or refused writes still fail it.
+
+A segment above the full width counts as zero overhead, although its overhead is negative.

@@ -24,7 +24,8 @@ const DUPLICATE_NOTICE_DURATION: Duration = Duration::from_secs(10);
 const MAX_HEALTHY_WAIT: Duration = Duration::from_secs(2);
 /// One slow command lists a drive for less than this.
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(3);
-/// A write is refused whole, so a full cluster keeps up to the size of the largest FUSE request.
+/// A write is refused whole, so a full cluster keeps up to the size of the largest FUSE request. On a tiny
+/// cluster, the limit is 1% of the capacity.
 const MIN_HEALTHY_AVAILABLE_BYTES: u64 = 1 << 20;
 const CHECK_ACTION: &str =
     "Stop no node and erase no drive until the check ends: `shinglefs wait-healthy`.";
@@ -641,7 +642,7 @@ impl HealthCheck<'_> {
                 action,
             );
         }
-        if usage.capacity_bytes > 0 && usage.available_bytes() < MIN_HEALTHY_AVAILABLE_BYTES {
+        if usage.available_bytes() < MIN_HEALTHY_AVAILABLE_BYTES.min(usage.capacity_bytes / 100) {
             problems.add_problem(Health::Degraded, "the cluster is full", action);
         } else if usage.capacity_bytes > 0 && !self.status.can_rebuild_largest_node {
             problems.add_problem(

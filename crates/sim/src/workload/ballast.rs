@@ -14,6 +14,8 @@ const FILL_PERCENTAGE: u64 = 85;
 /// If lost or drained nodes raise the fill above this, and writes have failed with `NoSpace` for
 /// [`DELETION_DELAY_MS`], only a deletion can make the cluster healthy.
 const MAX_FILL_PERCENTAGE: u64 = 90;
+/// The same holds with less than this available, because tiny zones can raise the reserve above a tenth.
+const MIN_AVAILABLE_PERCENTAGE: u64 = 3;
 const DELETION_DELAY_MS: u64 = 20_000;
 
 impl Model {
@@ -26,38 +28,46 @@ impl Model {
         while !self.conditions.lock().is_stopping {
             let (start_ms, usage) = (application.get_time_ms(), client.cluster().get_usage());
             // No file is deleted because a node is lost, unless the others have no space.
+            let get_bytes = |percentage| usage.capacity_bytes * percentage / 100;
+            let is_reserve_large = usage.reserved_bytes
+                > get_bytes(100 - MAX_FILL_PERCENTAGE - MIN_AVAILABLE_PERCENTAGE);
+            let meets_reserve =
+                is_reserve_large && usage.available_bytes() < get_bytes(MIN_AVAILABLE_PERCENTAGE);
             overflow_time_ms
-                .take_if(|_| usage.live_bytes * 100 <= usage.capacity_bytes * MAX_FILL_PERCENTAGE);
+                .take_if(|_| usage.live_bytes <= get_bytes(MAX_FILL_PERCENTAGE) && !meets_reserve);
             if usage.capacity_bytes > 0
                 && overflow_time_ms.is_some_and(|time_ms| start_ms >= time_ms + DELETION_DELAY_MS)
             {
                 capacity_bytes = 0;
-            } else if usage.capacity_bytes > 0 && usage.get_reported_available_bytes() == 0 {
+            } else if meets_reserve
+                || usage.capacity_bytes > 0 && usage.get_reported_available_bytes() == 0
+            {
                 overflow_time_ms.get_or_insert(start_ms);
             }
             capacity_bytes = usage.capacity_bytes.max(capacity_bytes);
-            let result = if usage.live_bytes * 100 <= capacity_bytes * FILL_PERCENTAGE {
-                let path = application.generate_path("ballast");
-                let length_bytes = application.generate_length(16 * zone_size_bytes);
-                let content = generate_content(application.generate_id(), length_bytes);
-                let result = write_file(&client, &path, &content).await;
-                match result {
-                    Ok(()) => files.push((path, content)),
-                    Err(_) => drop(remove_path(&client, &path, false).await),
-                }
-                result
-            } else {
-                self.conditions.lock().has_full_ballast = true;
-                sleep(application.generate_delay(1000)).await;
-                if files.is_empty() {
-                    continue;
-                }
-                let index = application.generator.random_range(0..files.len());
-                let (path, content) = files.swap_remove(index);
-                let result = (read_file(&client, &path).await)
-                    .map(|actual| assert!(actual == content, "P5: {path:?} has wrong bytes"));
-                remove_path(&client, &path, false).await.and(result)
-            };
+            let result =
+                if usage.live_bytes * 100 <= capacity_bytes * FILL_PERCENTAGE && !meets_reserve {
+                    let path = application.generate_path("ballast");
+                    let length_bytes = application.generate_length(16 * zone_size_bytes);
+                    let content = generate_content(application.generate_id(), length_bytes);
+                    let result = write_file(&client, &path, &content).await;
+                    match result {
+                        Ok(()) => files.push((path, content)),
+                        Err(_) => drop(remove_path(&client, &path, false).await),
+                    }
+                    result
+                } else {
+                    self.conditions.lock().has_full_ballast = true;
+                    sleep(application.generate_delay(1000)).await;
+                    if files.is_empty() {
+                        continue;
+                    }
+                    let index = application.generator.random_range(0..files.len());
+                    let (path, content) = files.swap_remove(index);
+                    let result = (read_file(&client, &path).await)
+                        .map(|actual| assert!(actual == content, "P5: {path:?} has wrong bytes"));
+                    remove_path(&client, &path, false).await.and(result)
+                };
             if let Err(error) = result {
                 application
                     .check_error("the ballast", start_ms, &error)

@@ -37,6 +37,11 @@ pub struct FileDescription {
 }
 
 impl File {
+    /// Returns the latest data version that only this process's commits separate from `data_version`.
+    pub fn skip_local_versions(&self, data_version: u64) -> u64 {
+        self.inode.buffer.advance_version(data_version)
+    }
+
     pub fn describe_handle(&self) -> FileDescription {
         FileDescription {
             id: self.id,

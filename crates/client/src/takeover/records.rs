@@ -47,6 +47,7 @@ pub enum RecordKind {
     LockHolder = 8,
     Ttl = 21,
     EarlyCreate = 20,
+    WritableFile = 9,
 }
 
 pub trait RecordValue: Serialize + DeserializeOwned {

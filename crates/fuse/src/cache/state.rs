@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use shinglefs_client::Fingerprint;
+use shinglefs_client::{Fingerprint, RecordStore};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::Attributes;
 
@@ -11,6 +11,7 @@ use crate::cache::pages::round_to_pages;
 use crate::cache::stable_size::StableSize;
 use crate::context::callers::Caller;
 use crate::requests::expected::ExpectedRequests;
+use crate::takeover::file_record::{FileRecord, RecordedFile};
 
 /// An `ftruncate` can wait for the inode's lock after its query of the file's capabilities.
 const MAX_TRUNCATION_DELAY: Duration = Duration::from_secs(60);
@@ -110,17 +111,20 @@ pub struct CacheState {
     /// kernel sends one before a caller without `CAP_FSETID` changes such a file.
     pub is_privilege_removal_announced: bool,
     /// The directory of an `O_TMPFILE` that may receive a name there.
-    pub link_directory: Option<InodeId>,
+    link_directory: Option<InodeId>,
     /// Of the unanswered writes.
     pub pending_end_offsets: Vec<u64>,
-    /// Of a write that was refused before the kernel's size had been raised above it.
-    pub refused_offset: Option<u64>,
+    /// Of a write that may be an append although the kernel's size may be higher when it is executed: one that
+    /// was refused before the raise, or that a drain has held back.
+    suspected_offset: Option<u64>,
     /// The `GETATTR` requests of the calls that have looked the file up while it is writable.
     pub expected_path_queries: ExpectedRequests,
     /// The truncations that the kernel's queries of the file's capabilities have announced.
     expected_truncations: ExpectedRequests,
     /// Whether the kernel may remember the answer to such a query.
     may_skip_capability_query: bool,
+    /// From the first writable handle until the last of any kind.
+    record: Option<Box<FileRecord>>,
 }
 
 impl CacheState {
@@ -151,6 +155,79 @@ impl CacheState {
         self.cached_handle_count -= u32::from(mode.is_cached);
         self.mappable_handle_count -= u32::from(mode.is_mappable);
         self.may_be_mapped &= self.is_mappable();
+        self.record.take_if(|_| self.handle_count == 0);
+    }
+
+    fn describe_file(&self, inode: InodeId) -> RecordedFile {
+        RecordedFile {
+            inode,
+            reported_sizes: self.reported_sizes,
+            suspected_offset: self.suspected_offset,
+            link_directory: self.link_directory,
+        }
+    }
+
+    /// Call it before the reply that opens a writable handle.
+    pub fn add_record(&mut self, store: &RecordStore, inode: InodeId) {
+        if self.record.is_none() {
+            self.record = Some(Box::new(FileRecord::new(store, self.describe_file(inode))));
+            self.update_record();
+        }
+    }
+
+    fn update_record(&mut self) {
+        let (min_bytes, max_bytes) = self.get_size_bounds();
+        if let Some(mut record) = self.record.take() {
+            let counters = [self.written_size_bytes, min_bytes, max_bytes];
+            record.set_values(self.describe_file(record.value.inode), counters);
+            self.record = Some(record);
+        }
+    }
+
+    /// Continues a predecessor's record, after [`Self::add_record`] and a report of the file's `size_bytes`.
+    pub fn adopt_record(&mut self, value: RecordedFile, counters: [u64; 3], size_bytes: u64) {
+        let [written_size_bytes, min_bytes, max_bytes] = counters;
+        if let Some(record) = &mut self.record {
+            record.inherited_bounds = Some((min_bytes.min(size_bytes), max_bytes));
+            (self.reported_sizes, self.written_size_bytes) =
+                (value.reported_sizes, written_size_bytes);
+            (self.suspected_offset, self.link_directory) =
+                (value.suspected_offset, value.link_directory);
+            self.update_record();
+        }
+    }
+
+    fn change_inherited_bounds(&mut self, change: impl FnOnce(&mut (u64, u64))) {
+        (self.record.as_mut()).and_then(|record| record.inherited_bounds.as_mut().map(change));
+        self.update_record();
+    }
+
+    /// Returns a lower and an upper bound of the kernel's size, once it has applied all replies.
+    pub fn get_size_bounds(&self) -> (u64, u64) {
+        let inherited = (self.record.as_ref()).and_then(|record| record.inherited_bounds);
+        let (min_bytes, max_bytes) = inherited.unwrap_or((0, u64::MAX));
+        (
+            self.padding_offset.max(min_bytes),
+            self.max_size_bytes.min(max_bytes),
+        )
+    }
+
+    pub fn get_link_directory(&self) -> Option<InodeId> {
+        self.link_directory
+    }
+
+    pub fn set_link_directory(&mut self, directory: Option<InodeId>) {
+        self.link_directory = directory;
+        self.update_record();
+    }
+
+    pub fn get_suspected_offset(&self) -> Option<u64> {
+        self.suspected_offset
+    }
+
+    pub fn set_suspected_offset(&mut self, offset: Option<u64>) {
+        self.suspected_offset = offset;
+        self.update_record();
     }
 
     /// Returns whether the loopback name must be removed, because no handle is left.
@@ -180,10 +257,6 @@ impl CacheState {
 
     pub fn get_min_size(&self) -> u64 {
         self.min_size_bytes
-    }
-
-    pub fn get_padding_offset(&self) -> u64 {
-        self.padding_offset
     }
 
     /// Returns a size that the kernel has already, and below which it zeroes no page.
@@ -262,6 +335,7 @@ impl CacheState {
         if let Some(lowering) = &mut self.lowering {
             lowering.max_size_bytes = lowering.max_size_bytes.max(size_bytes);
         }
+        self.change_inherited_bounds(|(_, max_bytes)| *max_bytes = size_bytes.max(*max_bytes));
     }
 
     pub fn may_use_pages(&self) -> bool {
@@ -349,6 +423,7 @@ impl CacheState {
         self.padding_offset = self.padding_offset.min(size_bytes);
         self.min_size_bytes = self.min_size_bytes.min(size_bytes);
         self.min_append_offset = self.min_append_offset.min(size_bytes);
+        self.change_inherited_bounds(|(min_bytes, _)| *min_bytes = size_bytes.min(*min_bytes));
     }
 
     /// Records that the kernel drops the pages that start at or after `offset`.
@@ -461,6 +536,7 @@ impl CacheState {
             let reply = self.unapplied_reply.filter(|reply| !reply.is_write);
             let reply_bytes = reply.map_or(u64::MAX, |reply| reply.size_bytes);
             self.min_size_bytes = self.min_size_bytes.max(size_bytes.min(reply_bytes));
+            self.update_record();
         }
     }
 
@@ -481,6 +557,7 @@ impl CacheState {
         if size_bytes == 0 && self.handle_count == 0 {
             self.cached_end_offset = 0;
         }
+        self.update_record();
     }
 
     /// Returns the bytes that a write of `range` changes, or turns from padding into data.
@@ -503,8 +580,9 @@ impl CacheState {
         self.raise_max_size(end_offset);
         self.stable_size.admit_size(end_offset);
         self.append_count += u64::from(is_append);
-        if is_append || end_offset > self.padding_offset.min(self.written_size_bytes) {
+        if is_append || end_offset > self.get_size_bounds().0.min(self.written_size_bytes) {
             self.written_size_bytes = end_offset;
+            self.update_record();
         }
     }
 
@@ -515,6 +593,7 @@ impl CacheState {
         self.lowered_size_bytes = None;
         self.min_append_offset = self.min_append_offset.max(end_offset);
         self.padding_offset = self.padding_offset.max(end_offset);
+        self.update_record();
     }
 
     /// Does the same for a write that the kernel has copied into its pages.
@@ -524,6 +603,7 @@ impl CacheState {
         // Another mount may have written where an append was copied, so the next raise drops those pages.
         if is_append {
             self.padding_offset = padding_offset;
+            self.update_record();
         }
     }
 
@@ -534,10 +614,11 @@ impl CacheState {
 
     pub fn list_possible_sizes(&self) -> [u64; 7] {
         let [first, second, third, fourth] = self.reported_sizes;
+        let (min_bytes, max_bytes) = self.get_size_bounds();
         [
             self.written_size_bytes,
-            self.max_size_bytes,
-            self.padding_offset,
+            max_bytes,
+            min_bytes,
             first,
             second,
             third,
@@ -585,6 +666,7 @@ impl CacheState {
             .unwrap_or(sizes.len() - 1);
         sizes[..=index].rotate_right(1);
         sizes[0] = size_bytes;
+        self.update_record();
     }
 }
 

@@ -55,6 +55,7 @@ use crate::requests::replies::{
     send_xattr,
 };
 use crate::requests::write::WriteRequest;
+use crate::requests::write::ambiguous::AmbiguousWrite;
 use crate::requests::xattrs::{Xattrs, is_xattr_readable};
 use crate::takeover::gate::{RequestClass, get_original_id};
 use crate::takeover::{CONTROL_XATTR, find_opened_handle};
@@ -761,6 +762,9 @@ impl Filesystem for FuseFilesystem {
             caller: UnprivilegedCaller::from_request(request, is_unprivileged),
         };
         if !admission.is_admitted() {
+            if !write.is_append {
+                AmbiguousWrite::record_deferral(&open, &write.range);
+            }
             let data = writer.stalled_writes.hold_data(data);
             return dispatch!(
                 (self, request, Write, node, reply, admission),

@@ -50,7 +50,7 @@ pub struct OpenFile {
     /// Whether the open or any write has had `O_DIRECT`, or a write that bypasses the cache has failed.
     pub may_undo_write: AtomicBool,
     /// The data version at the handle's open, or at its latest lock or correction of the kernel's size.
-    known_version: AtomicU64,
+    pub known_version: AtomicU64,
 }
 
 impl OpenFile {
@@ -83,6 +83,7 @@ impl OpenFile {
     pub async fn revalidate_cache(&self) -> RequestResult<()> {
         let (request_time, attributes) = (Instant::now(), self.file.get_cached_attributes());
         let old_version = (self.known_version).swap(attributes.data_version, Ordering::Relaxed);
+        self.update_record();
         self.cache.revalidate_pages(&self.file).await?;
         // The kernel copies an append through a cached handle into the pages at its own size.
         if self.mode.is_cached
@@ -247,6 +248,11 @@ impl OpenFile {
         !self.file.is_local_change(known_version, data_version).await
     }
 
+    pub fn raise_known_version(&self, data_version: u64) {
+        (self.known_version).fetch_max(data_version, Ordering::Relaxed);
+        self.update_record();
+    }
+
     /// Makes a repetition of a refused truncation unambiguous. Until the reply, the kernel accepts no
     /// lower size and writes back no page.
     async fn correct_kernel_size(
@@ -262,8 +268,7 @@ impl OpenFile {
         let is_lower = attributes.size_bytes < self.cache.state.lock().get_max_size();
         poll_or_spawn(async move {
             if !is_lower || matches!(open.cache.lower_size().await, Ok(true)) {
-                open.known_version
-                    .fetch_max(data_version, Ordering::Relaxed);
+                open.raise_known_version(data_version);
             }
         });
         Ok(())

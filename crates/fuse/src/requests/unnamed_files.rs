@@ -20,7 +20,8 @@ impl Publisher {
     /// Records that `inode` has been created in `parent` with `O_TMPFILE`, and without `O_EXCL`.
     pub fn record_unnamed_file(&self, inode: InodeId, parent: INodeNo) {
         if let Some(cache) = self.nodes.find_cache(inode) {
-            cache.state.lock().link_directory = Some(self.nodes.get_inode(parent));
+            let directory = self.nodes.get_inode(parent);
+            cache.state.lock().set_link_directory(Some(directory));
         }
     }
 
@@ -30,7 +31,11 @@ impl Publisher {
     ) -> RequestResult<()> {
         let inode = InodeId(node.0);
         let cache = self.nodes.find_cache(inode).ok_or(Errno::EOPNOTSUPP)?;
-        let parent = cache.state.lock().link_directory.ok_or(Errno::EOPNOTSUPP)?;
+        let parent = cache
+            .state
+            .lock()
+            .get_link_directory()
+            .ok_or(Errno::EOPNOTSUPP)?;
         if !is_valid_name(&name) {
             return Err(Errno::EINVAL.into());
         }
@@ -50,7 +55,7 @@ impl Publisher {
             inode,
         };
         (self.client.create_link(link).await).map_err(to_entry_error)?;
-        cache.state.lock().link_directory = None;
+        cache.state.lock().set_link_directory(None);
         Ok(())
     }
 }

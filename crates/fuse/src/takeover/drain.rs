@@ -90,6 +90,7 @@ async fn run_steps(services: &Arc<Services>, step: &mut &'static str) -> io::Res
     )
     .await;
     client.wait_for_all_commits().await;
+    (services.files.files.read().values()).for_each(|open| open.skip_local_changes());
     match client.find_uncommitted_file() {
         Some(inode) => Err(io::Error::other(format!(
             "{inode} has stores that a quota or a lack of space refuses"

@@ -2,15 +2,17 @@
 //!
 //! Invariants:
 //! - What the kernel can refer to is recorded before the reply that tells it.
-//! - Nothing is known of the pages and sizes that the kernel has from a predecessor.
+//! - Nothing is known of the pages that the kernel has from a predecessor.
 
 pub(crate) mod drain;
+pub(crate) mod file_record;
 pub(crate) mod gate;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use fuser::{FileHandle, OpenFlags, RequestId};
 use serde::{Deserialize, Serialize};
@@ -23,6 +25,7 @@ use crate::mount::services::Services;
 use crate::requests::directories::RecordedDirectoryHandle;
 use crate::requests::lock_holders::HolderIdentity;
 use crate::requests::open_file::OpenFile;
+use crate::takeover::file_record::RecordedFile;
 
 /// Its value is the address of the mount's supervisor.
 pub const CONTROL_XATTR: &str = "system.shinglefs.supervisor";
@@ -41,7 +44,8 @@ pub struct Inheritance {
     pub is_drained: bool,
 }
 
-/// Its first counter is 1 while the handle's next write would repeat bytes of an append.
+/// Its counters are whether the handle's next write would repeat bytes of an append, its known version, and
+/// whether it is rewriting the file.
 #[derive(Serialize, Deserialize)]
 struct RecordedFileHandle {
     file: FileDescription,
@@ -71,6 +75,24 @@ impl OpenFile {
         };
         let record = self.cache.client.records().add_record(&value, [0; 3]);
         *self.record.lock() = Some((request_id, record));
+        if self.file.access() == Access::ReadWrite {
+            (self.cache.state.lock()).add_record(self.cache.client.records(), self.cache.inode);
+            self.update_record();
+        }
+    }
+
+    pub fn update_record(&self) {
+        let is_rewriting = self.is_rewriting(&self.cache.state.lock());
+        if let Some((_, record)) = &*self.record.lock() {
+            record.set_counter(1, self.known_version.load(Relaxed));
+            record.set_counter(2, is_rewriting.into());
+        }
+    }
+
+    /// Call it after the last commit. A successor takes all changes since the known version for another mount's.
+    pub fn skip_local_changes(&self) {
+        let known_version = self.known_version.load(Relaxed);
+        self.raise_known_version(self.file.skip_local_versions(known_version));
     }
 
     /// Call it when the remainder of an append has changed.
@@ -131,8 +153,18 @@ pub async fn take_over(services: &Arc<Services>, inheritance: &Inheritance) -> i
         let shard_handle = shard_handles.get(&handle.inode).cloned();
         services.directories.add_handle(handle, shard_handle);
     }
-    for (file, (handle, _)) in files.into_iter().zip(handles) {
-        adopt_file(services, file, &handle);
+    let sizes = BTreeMap::from_iter(files.iter().map(|file| {
+        let attributes = file.get_cached_attributes();
+        (attributes.inode, attributes.size_bytes)
+    }));
+    for (file, (handle, counters)) in files.into_iter().zip(handles) {
+        adopt_file(services, file, &handle, counters);
+    }
+    for (value, counters) in records.list_values::<RecordedFile>()? {
+        let cache = services.nodes.find_cache(value.inode);
+        if let Some((cache, size_bytes)) = cache.zip(sizes.get(&value.inode)) {
+            (cache.state.lock()).adopt_record(value, counters, *size_bytes);
+        }
     }
     for (identity, _) in records.list_values::<HolderIdentity>()? {
         if let Some(open) = services.files.find_file(FileHandle(identity.handle)) {
@@ -142,7 +174,10 @@ pub async fn take_over(services: &Arc<Services>, inheritance: &Inheritance) -> i
     Ok(())
 }
 
-fn adopt_file(services: &Services, file: shinglefs_client::File, handle: &RecordedFileHandle) {
+fn adopt_file(
+    services: &Services, file: shinglefs_client::File, handle: &RecordedFileHandle,
+    [_, known_version, is_rewriting]: [u64; 3],
+) {
     let attributes = file.get_cached_attributes();
     // The predecessor may have ended during the release of this handle.
     let Some(cache) = services.nodes.find_cache(attributes.inode) else {
@@ -166,7 +201,10 @@ fn adopt_file(services: &Services, file: shinglefs_client::File, handle: &Record
         state.may_be_mapped |= mode.is_mappable;
         state.has_loopback_name = true;
     }
-    let open = Arc::new(OpenFile::new(file, cache, mode, OpenFlags(handle.flags)));
+    let mut open = OpenFile::new(file, cache, mode, OpenFlags(handle.flags));
+    open.known_version.store(known_version, Relaxed);
+    open.is_opened_for_rewrite |= is_rewriting != 0;
+    let open = Arc::new(open);
     services
         .files
         .files

@@ -11,6 +11,7 @@ use shinglefs_client::RangeLease;
 
 use crate::cache::cached_writes::LOCKED_PAGE_TIMEOUT;
 use crate::cache::size::InodeLock;
+use crate::cache::state::CacheState;
 use crate::convert::RequestResult;
 use crate::requests::open_file::OpenFile;
 
@@ -22,19 +23,33 @@ pub struct AmbiguousWrite {
     may_be_first: bool,
 }
 
+impl OpenFile {
+    /// Hosts that rewrite one file at once send the same requests as appenders. So no write is ambiguous
+    /// through a handle whose mount has truncated the file.
+    pub fn is_rewriting(&self, state: &CacheState) -> bool {
+        self.is_opened_for_rewrite || state.is_truncated_since(self.open_time)
+    }
+}
+
 impl AmbiguousWrite {
-    /// Call it when the request arrives. Hosts that rewrite one file at once send the same requests as
-    /// appenders, so a handle whose mount has truncated the file is exempt.
+    /// Call it when the request arrives.
     pub fn new(open: &OpenFile, range: &Range<u64>) -> Option<Self> {
         let state = open.cache.state.lock();
-        let is_repeated = state.refused_offset == Some(range.start);
-        let known_size_bytes = state.get_padding_offset();
-        let is_exempt = open.is_opened_for_rewrite || state.is_truncated_since(open.open_time);
+        let is_repeated = state.get_suspected_offset() == Some(range.start);
+        let (known_size_bytes, _) = state.get_size_bounds();
+        let is_exempt = open.is_rewriting(&state);
         (!is_exempt && (is_repeated || range.start >= known_size_bytes)).then(|| Self {
             range: range.clone(),
             known_size_bytes: known_size_bytes.min(range.start),
             may_be_first: is_repeated || state.may_have_size(range.start),
         })
+    }
+
+    /// Call it when a request arrives that this worker or the next will execute later, maybe after a raise.
+    pub fn record_deferral(open: &OpenFile, range: &Range<u64>) {
+        if Self::new(open, range).is_some_and(|write| write.may_be_first) {
+            (open.cache.state.lock()).set_suspected_offset(Some(range.start));
+        }
     }
 
     /// A write-back also commits the zeros around its stores, and some programs allocate by writing zeros.
@@ -48,8 +63,10 @@ impl AmbiguousWrite {
     pub async fn has_file_grown(&self, open: &OpenFile) -> RequestResult<bool> {
         let attributes = open.cache.client.get_attributes(open.cache.inode).await?;
         let has_grown = attributes.size_bytes > self.known_size_bytes;
-        (open.cache.state.lock().refused_offset)
-            .take_if(|offset| !has_grown && *offset == self.range.start);
+        let mut state = open.cache.state.lock();
+        if !has_grown && state.get_suspected_offset() == Some(self.range.start) {
+            state.set_suspected_offset(None);
+        }
         Ok(has_grown)
     }
 
@@ -68,7 +85,7 @@ impl AmbiguousWrite {
         if is_refused {
             // The call's other requests must arrive before the raise, so that they fail too.
             let _ = cache.kernel.wait_for_requests().await;
-            cache.state.lock().refused_offset = Some(self.range.start);
+            (cache.state.lock()).set_suspected_offset(Some(self.range.start));
         }
         let raise = tokio::spawn(async move {
             cache
@@ -80,7 +97,7 @@ impl AmbiguousWrite {
         }
         // The raise may wait for a page that this write has locked.
         if let Ok(Ok(Ok(()))) = tokio::time::timeout(LOCKED_PAGE_TIMEOUT, raise).await {
-            open.cache.state.lock().refused_offset = None;
+            open.cache.state.lock().set_suspected_offset(None);
         }
         Err(Errno::EINTR.into())
     }

@@ -1,0 +1,46 @@
+//! What a successor needs of a file with a writable handle, to recognize the requests that name the kernel's size:
+//! an unknown caller's `RWF_APPEND`, and the truncation after a failed write.
+
+use serde::{Deserialize, Serialize};
+use shinglefs_client::{Record, RecordKind, RecordStore, RecordValue};
+use shinglefs_protocol::InodeId;
+
+/// Fields of [`crate::cache::state::CacheState`]. Its counters are those that change with each write: the
+/// written size, and the two bounds of the sizes.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct RecordedFile {
+    pub inode: InodeId,
+    pub reported_sizes: [u64; 4],
+    pub suspected_offset: Option<u64>,
+    pub link_directory: Option<InodeId>,
+}
+
+impl RecordValue for RecordedFile {
+    const KIND: RecordKind = RecordKind::WritableFile;
+}
+
+pub struct FileRecord {
+    pub value: RecordedFile,
+    /// The bounds of the sizes that a predecessor would have now. They say nothing of the pages.
+    pub inherited_bounds: Option<(u64, u64)>,
+    record: Record,
+}
+
+impl FileRecord {
+    pub fn new(store: &RecordStore, value: RecordedFile) -> Self {
+        Self {
+            value,
+            inherited_bounds: None,
+            record: store.add_record(&value, [0; 3]),
+        }
+    }
+
+    pub fn set_values(&mut self, value: RecordedFile, counters: [u64; 3]) {
+        if std::mem::replace(&mut self.value, value) != value {
+            self.record.replace_value(&value);
+        }
+        for (index, counter) in counters.into_iter().enumerate() {
+            self.record.set_counter(index, counter);
+        }
+    }
+}

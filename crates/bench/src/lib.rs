@@ -36,6 +36,7 @@ mod rounds;
 mod settings;
 mod shape;
 mod slowest_rank;
+mod upgrade;
 mod validity;
 
 pub use admin::{Admin, ClusterStatus, DriveFault, DriveStatus, GroupStatus, ShardStatus};

@@ -116,7 +116,7 @@ impl ClusterOptions {
 struct Processes {
     binary: PathBuf,
     directory: PathBuf,
-    /// Locked during `local up` and `local down`, so that a stop never overlaps a start.
+    /// Locked during each `local` command, so that a stop never overlaps a start.
     state: Mutex<ProcessState>,
 }
 
@@ -235,9 +235,28 @@ impl LocalCluster {
 
     /// Runs `local up`: restarts killed nodes and mounts, and replaces deleted drive files.
     pub fn start_missing_processes(&self) -> Result<()> {
+        self.run_unless_stopped("up", &self.options.to_arguments())
+    }
+
+    /// Runs `local upgrade`: moves each node and mount to the file that is now at the binary's path.
+    pub fn upgrade_processes(&self) -> Result<()> {
+        self.run_unless_stopped("upgrade", &[])
+    }
+
+    fn run_unless_stopped(&self, action: &str, arguments: &[String]) -> Result<()> {
         let state = self.processes.state.lock();
         ensure!(!state.is_stopped, "the cluster was interrupted");
-        self.processes.run_local("up", &self.options.to_arguments())
+        self.processes.run_local(action, arguments)
+    }
+
+    pub fn upgrade_mount(&self, mount: usize) -> Result<()> {
+        let mut command = Command::new(&self.processes.binary);
+        run_command(
+            command
+                .args(["upgrade", "mount"])
+                .arg(self.mount_path(mount)),
+        )
+        .map(drop)
     }
 
     /// Keeps the drives and logs when the cluster stops.
@@ -291,6 +310,10 @@ impl LocalCluster {
 
     pub fn kill_mount(&self, mount: usize) -> Result<()> {
         self.send_signal(&format!("mount-{mount}"), Signal::KILL)
+    }
+
+    pub fn kill_worker(&self, mount: usize) -> Result<()> {
+        self.send_signal(&format!("mount-{mount}-worker"), Signal::KILL)
     }
 
     pub fn pause_mount(&self, mount: usize) -> Result<()> {

@@ -18,6 +18,7 @@ use crate::report::{Report, compute_median};
 use crate::settings::{Profile, Settings, SetupArguments, parse_seconds};
 use crate::shape::{Shape, Workload};
 use crate::slowest_rank::SlowestRank;
+use crate::upgrade::run_with_upgrades;
 use crate::validity::{IntervalSample, IntervalSampler, add_cleaner_row, list_violations};
 
 /// The length of a recorded run.
@@ -41,6 +42,9 @@ pub struct RoundArguments {
     /// Time between rounds [default: 20 with HDD timing, else 2]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     interval: Option<Duration>,
+    /// Repeat a rolling upgrade of all nodes and mounts during the rounds
+    #[arg(long = "upgrade", conflicts_with_all = ["kinds", "round_trip_ms", "existing_mounts"])]
+    is_upgraded: bool,
     #[command(flatten)]
     faults: FaultArguments,
     #[command(flatten)]
@@ -135,6 +139,7 @@ struct Series<'a, O> {
     size_percent: u8,
     faults: &'a FaultArguments,
     faulty_rounds: Vec<usize>,
+    is_upgraded: bool,
 }
 
 pub fn run_shapes<O: Operation>(
@@ -184,6 +189,7 @@ pub fn run_shapes<O: Operation>(
         size_percent: arguments.size_percent,
         faults: &arguments.faults,
         faulty_rounds,
+        is_upgraded: arguments.is_upgraded,
     };
     let mut report = harness.create_report(O::NAME);
     report.add_row(
@@ -216,10 +222,18 @@ impl<O: Operation> Series<'_, O> {
         };
         report.add_row("shape", description);
         report.add_field("shape", shape);
-        let (records, background) =
+        let ((records, upgrade_seconds), background) =
             run_with_background(harness, self.dataset, &mut report, |background| {
-                self.run_rounds(store, shape, background)
+                let mut run_rounds = || self.run_rounds(store, shape, background);
+                match self.is_upgraded {
+                    true => run_with_upgrades(harness.require_cluster()?, run_rounds),
+                    false => Ok((run_rounds()?, Vec::new())),
+                }
             })?;
+        if self.is_upgraded {
+            report.add_row("upgrades", format!("took {upgrade_seconds:.0?} s"));
+            report.add_field("upgrade_seconds", upgrade_seconds);
+        }
         let mut summary = format!("{shape}: {}", add_times::<O>(&mut report, shape, &records));
 
         let samples: Option<Vec<_>> = records.iter().map(|record| record.sample).collect();

@@ -8,6 +8,7 @@ pub mod check;
 pub mod content;
 mod driver;
 pub mod history;
+pub mod release;
 pub mod workload;
 
 use std::path::PathBuf;

@@ -17,6 +17,8 @@ use shinglefs_bench::{ClusterOptions, ClusterStatus, LocalCluster};
 
 use super::nodes::{Nodes, get_process_directory};
 use super::process::{STEP_TIMEOUT, run_command, wait_for_success, wait_for_value};
+use super::scenarios::Scenario;
+use super::upgrades::Release;
 use super::{ScenarioOptions, network};
 use crate::check::check_history;
 use crate::history::{
@@ -70,7 +72,7 @@ pub fn get_mount_scope(mount: usize) -> ExemptionScope {
     ExemptionScope::Mount(format!("{WORKLOAD_CLIENT_ID}.{mount}"))
 }
 
-/// Returns the scope of errors after the sessions of such a mount have expired.
+/// Returns the scope of errors after such a mount has lost its sessions or its worker.
 pub fn get_session_scope(mount: usize) -> ExemptionScope {
     ExemptionScope::Session(format!("{WORKLOAD_CLIENT_ID}.{mount}"))
 }
@@ -87,18 +89,15 @@ fn has_progress(text: &str, time: Time) -> bool {
 
 impl Harness {
     /// Starts a cluster, fills it to about half, and starts the workload.
-    pub fn start(
-        options: &ScenarioOptions,
-        uses_partitions: bool,
-        shard_count: usize,
-    ) -> Result<Self> {
+    pub fn start(options: &ScenarioOptions, scenario: Scenario) -> Result<Self> {
+        let uses_partitions = scenario.uses_partitions();
         let cluster_options = ClusterOptions {
             node_count: NODE_COUNT,
             drives_per_node: DRIVES_PER_NODE,
             zones_per_drive: 128,
             zone_size_bytes: ZONE_SIZE_BYTES,
             metadata_drive_size_bytes: 128 << 20,
-            shard_count,
+            shard_count: scenario.get_shard_count(),
             mount_count: MOUNT_COUNT + 1,
             ..ClusterOptions::default()
         };
@@ -106,7 +105,11 @@ impl Harness {
             network::install_connection_marks(NODE_COUNT)?;
         }
         let directory = options.directory.clone();
-        let binary = std::env::current_exe()?;
+        let mut binary = std::env::current_exe()?;
+        if matches!(scenario, Scenario::Upgrades) {
+            binary = directory.join("shinglefs");
+            Release::Own.install_binary(&binary)?;
+        }
         let cluster = LocalCluster::start(&binary, &directory.join("cluster"), cluster_options)?;
         cluster.keep_directory();
         let mut hasher = DefaultHasher::new();
@@ -179,6 +182,13 @@ impl Harness {
     pub fn start_nodes(&mut self, nodes: &[usize]) -> Result<()> {
         log_step(format_args!("starting nodes {nodes:?}"));
         self.nodes.start_nodes(&self.cluster, nodes)
+    }
+
+    pub fn upgrade_processes(&mut self) -> Result<()> {
+        log_step("upgrading all nodes and mounts");
+        self.cluster.upgrade_processes()?;
+        self.nodes = Nodes::adopt_processes(&self.cluster, false)?;
+        Ok(())
     }
 
     /// Makes the first node that reaches `step` stop there.

@@ -15,6 +15,7 @@ mod outage;
 mod process;
 mod scenarios;
 mod slow_nodes;
+mod upgrades;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -138,11 +139,7 @@ pub fn run_scenarios(options: &RunOptions) -> Result<()> {
 
 pub fn run_scenario(options: &ScenarioOptions) -> Result<()> {
     let scenario = find_scenario(&options.name)?;
-    let mut harness = Harness::start(
-        options,
-        scenario.uses_partitions(),
-        scenario.get_shard_count(),
-    )?;
+    let mut harness = Harness::start(options, scenario)?;
     let result = scenario
         .run_steps(&mut harness)
         .and_then(|()| harness.verify_recovery());

@@ -26,6 +26,7 @@ use super::node_faults::{
 use super::outage::run_outage;
 use super::process::{STEP_TIMEOUT, wait_for_value};
 use super::slow_nodes::run_slow_nodes;
+use super::upgrades::{kill_workers, upgrade_and_roll_back, upgrade_workers};
 use crate::content::Source;
 use crate::history::{ExemptionScope, History, Outcome, get_time};
 use crate::workload::ROOT_NAME;
@@ -46,6 +47,8 @@ pub enum Scenario {
     /// A script that needs the packet filter.
     NetworkScript(Script),
     ManyShards,
+    /// Its cluster runs a copy of the executable, which it replaces.
+    Upgrades,
 }
 
 impl Scenario {
@@ -67,17 +70,20 @@ impl Scenario {
             Self::Pair(faults) => run_fault_pair(harness, faults),
             Self::Script(script) | Self::NetworkScript(script) => script(harness),
             Self::ManyShards => fail_shared_metadata_drives(harness),
+            Self::Upgrades => upgrade_and_roll_back(harness),
         }
     }
 }
 
 pub fn list_scenarios() -> Vec<(String, Scenario)> {
-    let scripts: [(&str, Script); 14] = [
+    let scripts: [(&str, Script); 16] = [
         ("quick", run_quick_faults),
         ("outage", run_outage),
         ("mount-pause", pause_mount),
         ("mount-pause-rebuild", rebuild_under_paused_mounts),
         ("mount-kill", kill_mounts),
+        ("worker-kills", kill_workers),
+        ("worker-upgrades", upgrade_workers),
         ("leader-kills", kill_leaders),
         ("transaction-crashes", crash_transactions),
         ("cleaning-crashes", crash_at_each_step),
@@ -100,7 +106,10 @@ pub fn list_scenarios() -> Vec<(String, Scenario)> {
             network_scripts
                 .map(|(name, script)| (name.to_owned(), Scenario::NetworkScript(script))),
         )
-        .chain([("many-shards".to_owned(), Scenario::ManyShards)])
+        .chain([
+            ("many-shards".to_owned(), Scenario::ManyShards),
+            ("upgrades".to_owned(), Scenario::Upgrades),
+        ])
         .collect();
     for (index, &(first_name, first)) in NODE_FAULTS.iter().enumerate() {
         for &(second_name, second) in &NODE_FAULTS[index..] {

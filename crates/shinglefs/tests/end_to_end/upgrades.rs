@@ -1,7 +1,4 @@
 //! Rolling upgrades between this binary and copies of it that have later protocol and rules versions.
-//!
-//! A copy differs only in its range of versions, so it needs no second build. Its rules have the same
-//! effects, but their version is in each command and snapshot, which this binary then cannot decode.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,12 +8,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use shinglefs_bench::ClusterOptions;
+use shinglefs_faults::release::install_release;
 use shinglefs_protocol::codec;
 use shinglefs_protocol::version::VersionRange;
 
 use crate::fixture::*;
 
-const VERSION_MARKER: &[u8] = b"shinglefs protocol versions\0";
 const FILE_COUNT: usize = 8;
 
 fn find_bytes(content: &[u8], pattern: &[u8]) -> Option<usize> {
@@ -29,19 +26,9 @@ fn get_own_version() -> u16 {
 
 /// Returns a binary that supports `version` and the one before it.
 fn create_release(directory: &Path, version: u16) -> PathBuf {
-    let mut content = fs::read(BINARY).unwrap();
-    let offset = find_bytes(&content, VERSION_MARKER).unwrap() + VERSION_MARKER.len();
-    let range = [version - 1, version].map(u16::to_ne_bytes);
-    content[offset..][..4].copy_from_slice(range.as_flattened());
-    let [content_path, path] =
-        ["content", "shinglefs"].map(|name| directory.join(format!("{name}-{version}")));
-    fs::write(&content_path, content).unwrap();
-    // A file that this process has written fails with ETXTBSY while another test's child inherits it.
-    let install = Command::new("install")
-        .args([&content_path, &path])
-        .output();
-    assert_success(install.unwrap());
-    fs::remove_file(content_path).unwrap();
+    let path = directory.join(format!("shinglefs-{version}"));
+    let (min, max) = (version - 1, version);
+    install_release(Path::new(BINARY), VersionRange { min, max }, &path).unwrap();
     path
 }
 

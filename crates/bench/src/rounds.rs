@@ -222,18 +222,26 @@ impl<O: Operation> Series<'_, O> {
         };
         report.add_row("shape", description);
         report.add_field("shape", shape);
-        let ((records, upgrade_seconds), background) =
+        let mut run_rounds = || {
             run_with_background(harness, self.dataset, &mut report, |background| {
-                let mut run_rounds = || self.run_rounds(store, shape, background);
-                match self.is_upgraded {
-                    true => run_with_upgrades(harness.require_cluster()?, run_rounds),
-                    false => Ok((run_rounds()?, Vec::new())),
-                }
-            })?;
-        if self.is_upgraded {
-            report.add_row("upgrades", format!("took {upgrade_seconds:.0?} s"));
-            report.add_field("upgrade_seconds", upgrade_seconds);
-        }
+                self.run_rounds(store, shape, background)
+            })
+        };
+        let (records, background) = if self.is_upgraded {
+            let (output, [cluster_seconds, mount_seconds]) =
+                run_with_upgrades(harness.require_cluster()?, run_rounds)?;
+            let text = format!(
+                "of the cluster in {cluster_seconds:.0?} s; {} more of mounts, the longest in {:.3} s",
+                mount_seconds.len(),
+                mount_seconds.iter().copied().fold(0.0, f64::max)
+            );
+            report.add_row("upgrades", text);
+            report.add_field("cluster_upgrade_seconds", cluster_seconds);
+            report.add_field("mount_upgrade_seconds", mount_seconds);
+            output
+        } else {
+            run_rounds()?
+        };
         let mut summary = format!("{shape}: {}", add_times::<O>(&mut report, shape, &records));
 
         let samples: Option<Vec<_>> = records.iter().map(|record| record.sample).collect();

@@ -1,10 +1,10 @@
-"""Trains with PyTorch in a mount namespace of its own, for as long as a command upgrades the cluster.
+"""Trains with PyTorch in its own mount namespace, for as long as a command upgrades the cluster.
 
 Usage: upgrade.py MOUNT_POINT COMMAND...
 
-The job sees a bind mount, as in a container, which a remount on the host would not replace. It keeps
-a lock, a log and its mapped samples open. It passes if no call fails, and the last checkpoint has
-exactly the weights of the same steps on local samples.
+The job sees a bind mount, as in a container, which a remount on the host would not replace. It
+keeps a lock, a log and its mapped samples open. It passes if no call fails, and the last
+checkpoint has exactly the weights of the same steps on local samples.
 """
 
 import ctypes

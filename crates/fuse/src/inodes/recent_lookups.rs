@@ -75,7 +75,7 @@ impl RenameDetector {
         let is_source =
             |(other, inode): &&Lookup| other != location && *inode == Some(attributes.inode);
         match earlier.iter().find(is_source) {
-            Some((source, _)) if self.is_other_link(attributes, source).await => false,
+            Some((source, _)) if self.has_both_links(attributes, source, location).await => false,
             Some(_) if !self.0.ttls.may_be_cached(location.0) => true,
             Some((source, _)) => Box::pin(self.may_rename(thread_id, source.0, lock_timeout)).await,
             None => false,
@@ -138,7 +138,7 @@ impl RenameDetector {
         let sources = self.list_possible_sources(attributes, location);
         for (source, lookup_time) in &sources {
             if sources.len() <= MAX_CHECKED_LINK_COUNT
-                && self.is_other_link(attributes, source).await
+                && self.has_both_links(attributes, source, location).await
             {
                 continue;
             }
@@ -183,10 +183,20 @@ impl RenameDetector {
         sources
     }
 
-    /// A rename between two links of one file does nothing.
-    async fn is_other_link(&self, attributes: &Attributes, location: &Location) -> bool {
+    /// A rename between two links of one file does nothing. A single link that moves between the queries
+    /// of its names also sets the change time.
+    async fn has_both_links(
+        &self, attributes: &Attributes, source: &Location, target: &Location,
+    ) -> bool {
+        let (nodes, inode) = (&self.0.nodes, attributes.inode);
+        let compare_links = async {
+            nodes.is_at_location(inode, source).await
+                && nodes.is_at_location(inode, target).await
+                && (nodes.client.get_attributes(inode).await)
+                    .is_ok_and(|latest| latest.change_time == attributes.change_time)
+        };
         attributes.kind != FileKind::Directory
             && attributes.link_count > 1
-            && Box::pin(self.0.nodes.is_at_location(attributes.inode, location)).await
+            && Box::pin(compare_links).await
     }
 }

@@ -95,7 +95,7 @@ pub struct Nodes {
     /// The lookup count of [`DIRECTORY_NODE`].
     loopback_lookup_count: AtomicU64,
     limit: Mutex<NodeLimit>,
-    client: Client,
+    pub client: Client,
     kernel: Arc<Kernel>,
 }
 

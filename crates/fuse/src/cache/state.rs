@@ -159,8 +159,13 @@ impl CacheState {
     }
 
     fn describe_file(&self, inode: InodeId) -> RecordedFile {
+        let told_bytes = (self.get_size_bounds().0)
+            .max(self.written_size_bytes)
+            .max(self.get_confirmed_size());
+        let stable_bytes = told_bytes.min(self.stable_size.get_admitted_size());
         RecordedFile {
             inode,
+            stable_size_bytes: if self.is_mappable() { stable_bytes } else { 0 },
             reported_sizes: self.reported_sizes,
             suspected_offset: self.suspected_offset,
             link_directory: self.link_directory,
@@ -171,11 +176,12 @@ impl CacheState {
     pub fn add_record(&mut self, store: &RecordStore, inode: InodeId) {
         if self.record.is_none() {
             self.record = Some(Box::new(FileRecord::new(store, self.describe_file(inode))));
-            self.update_record();
         }
+        self.update_record();
     }
 
-    fn update_record(&mut self) {
+    /// Call it after a change of `stable_size` from outside.
+    pub fn update_record(&mut self) {
         let (min_bytes, max_bytes) = self.get_size_bounds();
         if let Some(mut record) = self.record.take() {
             let counters = [self.written_size_bytes, min_bytes, max_bytes];
@@ -193,6 +199,7 @@ impl CacheState {
                 (value.reported_sizes, written_size_bytes);
             (self.suspected_offset, self.link_directory) =
                 (value.suspected_offset, value.link_directory);
+            (self.stable_size).admit_size(value.stable_size_bytes.min(size_bytes));
             self.update_record();
         }
     }
@@ -582,8 +589,8 @@ impl CacheState {
         self.append_count += u64::from(is_append);
         if is_append || end_offset > self.get_size_bounds().0.min(self.written_size_bytes) {
             self.written_size_bytes = end_offset;
-            self.update_record();
         }
+        self.update_record();
     }
 
     /// Does the same once the pages of [`Self::get_affected_range`] are dropped.

@@ -97,7 +97,9 @@ impl Growth {
 impl Drop for Growth {
     fn drop(&mut self) {
         if let Some(size_bytes) = self.old_size_bytes {
-            self.cache.state.lock().stable_size.limit_size(size_bytes);
+            let mut state = self.cache.state.lock();
+            state.stable_size.limit_size(size_bytes);
+            state.update_record();
         }
         if let Some((range, _)) = &self.unlocked_range {
             self.cache

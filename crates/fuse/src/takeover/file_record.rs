@@ -1,5 +1,5 @@
 //! What a successor needs of a file with a writable handle, to recognize the requests that name the kernel's size:
-//! an unknown caller's `RWF_APPEND`, and the truncation after a failed write.
+//! an unknown caller's `RWF_APPEND`, and the truncation after a failed write. And to tell stored zeros from padding.
 
 use serde::{Deserialize, Serialize};
 use shinglefs_client::{Record, RecordKind, RecordStore, RecordValue};
@@ -11,6 +11,8 @@ use shinglefs_protocol::InodeId;
 pub struct RecordedFile {
     pub inode: InodeId,
     pub reported_sizes: [u64; 4],
+    /// An admitted size that the kernel has been told, or 0 unless the file is mappable.
+    pub stable_size_bytes: u64,
     pub suspected_offset: Option<u64>,
     pub link_directory: Option<InodeId>,
 }

@@ -11,9 +11,11 @@ use rangemap::RangeSet;
 use shinglefs_protocol::InodeId;
 use tokio::time::{sleep, timeout};
 
+use crate::cache::cached_writes::CachedWrite;
 use crate::cache::pages::{WHOLE_FILE, round_to_pages};
 use crate::convert::RequestResult;
 use crate::mount::services::Services;
+use crate::requests::open_file::OpenFile;
 use crate::requests::write::open_record::OpenRecord;
 use crate::takeover::gate::{RequestClass, RequestGate};
 
@@ -167,6 +169,22 @@ async fn drop_unlocked_pages(
             invalidation.length_bytes =
                 (range.end < WHOLE_FILE.end).then(|| range.end - range.start);
             cache.run_invalidation(invalidation, range, || ()).await?;
+        }
+        // A waiting write names its last byte. It has locked that page only if the page is unreadable.
+        let is_write =
+            |(other, range): &&(_, Range<u64>)| *other == inode && range.end - range.start == 1;
+        let is_match = |open: &&Arc<OpenFile>| open.cache.inode == inode;
+        let find_file = || services.files.files.read().values().find(is_match).cloned();
+        if let Some((_, range)) = locked_ranges.iter().find(is_write)
+            && let Some(open) = find_file()
+        {
+            let _request = cache
+                .racing_requests
+                .locked_ranges
+                .add_request(range.clone());
+            CachedWrite::new(&open, range.clone(), None)
+                .undo_copy()
+                .await;
         }
         RequestResult::Ok(())
     };

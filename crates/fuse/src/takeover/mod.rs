@@ -201,6 +201,8 @@ fn adopt_file(
         state.may_be_mapped |= mode.is_mappable;
         state.has_loopback_name = true;
     }
+    // The drain may have dropped the pages of a resent write, which a fill can precede.
+    drop(cache.racing_requests.record_invalidation(0..0));
     let mut open = OpenFile::new(file, cache, mode, OpenFlags(handle.flags));
     open.known_version.store(known_version, Relaxed);
     open.is_opened_for_rewrite |= is_rewriting != 0;

@@ -334,10 +334,7 @@ impl Supervisor {
     /// The inner error is that of a `successor` that has been replaced by the old binary.
     async fn switch_worker(&mut self, successor: WorkerProcess) -> Result<Result<()>> {
         self.is_predecessor_drained = true;
-        self.worker.pause_process().await;
-        self.worker.send_signal(Signal::KILL);
-        self.worker.wait_for_end().await;
-        self.worker.wait_briefly_for_exit().await;
+        self.worker.stop_and_kill().await;
         self.recover_requests(true).await?;
         let old_executable = std::mem::replace(&mut self.worker, successor)
             .executable

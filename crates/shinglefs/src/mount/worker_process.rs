@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use procfs::process::Process;
 use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, kill_process, set_parent_process_death_signal, waitid,
 };
 use tokio::io::unix::AsyncFd;
 use tokio::process::{Child, Command};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{
     Channel, WorkerCommand, WorkerReport, register_descriptor, take_descriptor, wait_for_message,
@@ -21,8 +22,11 @@ use super::messages::{
 /// After this time, the remaining threads of a killed worker are taken to wait for its own requests.
 const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// A thread that waits for a request does not stop.
-const PAUSE_TIMEOUT: Duration = Duration::from_millis(100);
+/// A thread gets a CPU within this time, also on an overloaded host.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A thread that sleeps uninterruptibly for this many polls is taken to wait for a request.
+const IDLE_POLL_COUNT: u32 = 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Dropping it kills the process.
 pub struct WorkerProcess {
@@ -107,18 +111,37 @@ impl WorkerProcess {
         timeout(EXIT_TIMEOUT, self.wait_for_exit()).await.ok()
     }
 
-    /// Call it before a kill. The kernel fails a request that it is copying for a thread with a fatal signal.
-    pub async fn pause_process(&self) {
+    /// Returns `None` if `/proc` belongs to another pid namespace.
+    fn has_unstopped_thread(&self) -> Option<bool> {
+        let own_pid = Process::myself().ok()?.pid;
+        let process = Process::new(self.child.id()? as i32).ok();
+        let process = process.filter(|_| own_pid as u32 == std::process::id())?;
+        let mut statuses = (process.tasks().ok()?).filter_map(|task| task.ok()?.stat().ok());
+        Some(statuses.any(|status| matches!(status.state, 'R' | 'S')))
+    }
+
+    /// Kills a drained worker without a failed request. The kernel fails one that it is copying for a thread
+    /// with a fatal signal, so each thread must first stop, or wait in the kernel for an unanswered request.
+    pub async fn stop_and_kill(&mut self) {
         self.send_signal(Signal::STOP);
         let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let find_pid = || Pid::from_raw(self.child.id()? as i32);
         let is_running = |pid| matches!(waitid(WaitId::Pid(pid), options), Ok(None));
-        let wait_for_stop = async {
-            while find_pid().is_some_and(is_running) {
-                sleep(Duration::from_millis(1)).await;
+        let (start_time, mut idle_poll_count) = (Instant::now(), 0);
+        while find_pid().is_some_and(is_running) && idle_poll_count < IDLE_POLL_COUNT {
+            sleep(POLL_INTERVAL).await;
+            match self.has_unstopped_thread() {
+                Some(false) => idle_poll_count += 1,
+                Some(true) if start_time.elapsed() < PAUSE_TIMEOUT => idle_poll_count = 0,
+                None if start_time.elapsed() < EXIT_TIMEOUT => {}
+                _ => break,
             }
-        };
-        let _ = timeout(PAUSE_TIMEOUT, wait_for_stop).await;
+        }
+        self.send_signal(Signal::KILL);
+        self.wait_for_end().await;
+        if idle_poll_count < IDLE_POLL_COUNT {
+            self.wait_briefly_for_exit().await;
+        }
     }
 
     pub async fn kill_process(&mut self) {

@@ -18,11 +18,12 @@ A record is a MessagePack value and three counters in shared memory. A write set
 | Node; directory | At the first lookup; the counter at each lookup and forget | Node ids, aliases and lookup counts |
 | File handle; directory handle | At the open | Handle ids, their flags and sticky errors |
 | Uncommitted writes of a file | Counters before each reply to a write, and after each commit | They become dropped writes |
+| Sizes and the link directory of a file with a writable handle | At each change; three counters at each write | `RWF_APPEND` and the truncation after a failed write name the kernel's size. Zeros below it are stores |
 | Locks of a file; holders of an exclusive lock | At each change | A lock is released with its handle, and a lost one fences its holders |
 
 A successor reads the old file, writes its own, and passes that to the supervisor before it reads a request. So the format can change, and a crash during the takeover leaves the old file intact.
 
-What the kernel has cached is not recorded. The successor assumes the worst: any page is cached, outdated and padded, and the size is anything. The mount already had that state after another mount's truncation.
+The kernel's pages are not recorded. The successor assumes the worst: any page is cached, outdated and padded. The mount already had that state after another mount's truncation.
 
 ### Sessions
 
@@ -63,8 +64,13 @@ A request in progress can need a kernel lock that a waiting one holds. So the fi
 | The record of a handle can last as long as the handle | `RELEASE` is answered before the close. A worker that was killed in between left a handle that the kernel never releases. It was found while looking for the cause of one `SIGBUS` in the test of kills: a leaked writer keeps reads of dropped bytes failing. That run had no logs, so this is not proven to be its cause | The record is removed before the reply. A resent open releases the handle that has its request id |
 | A test of that leak can use an unlinked file | It passed without the correction, because the kernel forgets the node | An `O_PATH` descriptor keeps the node |
 | A crash ends a process as a kill does | After `SIGABRT`, one worker was not replaced in 60 s, and its supervisor saw no end. By the kernel's design, a core dump first waits for all threads, also with a limit of 0, and a new worker has one that waits for its own lookup. The stacks were not captured | The worker exits in a handler of those signals, so it dumps no core |
+| "Any size" is a safe state for the successor (K440) | The mount recognizes an unknown caller's `RWF_APPEND` by a list of sizes, and by a change since the handle's version. The successor had neither: 11 of 172 records were overwritten in 12 upgrades, and a `pwrite` at offset 0 got `EINTR`. An `O_TMPFILE` lost its directory | They are recorded. A drain advances each handle's version over the worker's own commits, which the successor would take for another mount's. The first attempt did that from the cached attributes, and an `ftruncate` still got `ESTALE` |
+| The same (K481) | With no admitted size, each fill counted as padding, so stored zeros were dropped | That size is recorded too. A query of the kernel's size, or a raise, would wait for the page that the first fill has locked |
+| A write that waits at the gate has had no effect, and has locked its last page (K442) | The kernel has copied a cached write, and locks that page only if it is unreadable. The page kept its stores, which had no base in the successor. The byte model saw one `SIGBUS`; a loop of `pwrite` and stores showed it at once | The drain drops that page too, unless the invalidation blocks. Holding each inode's lock instead would keep writes from being copied, but a waiting truncation already holds it; not built |
+| A held write can be classified when it is executed | From reading: a `stat` can raise the size meanwhile, and the append then looks like an overwrite | Its offset is recorded at its arrival |
 
-From reading: the kernel fails a request that it copies for a thread with a fatal signal. So an upgrade stops the drained worker before it kills it.
+From reading: the kernel fails a request that it copies for a thread with a fatal signal. So an upgrade stops the drained worker before it kills it. A thread that waits for its own request never stops,
+and timeouts for the stop and the exit then added 0.6 s to the pause. The supervisor now reads the threads' states instead.
 
 ## Measurements
 
@@ -77,4 +83,4 @@ connection to the cluster, during which the old one still serves. On 3 shared co
 - Each cached page is read again after an upgrade. A drained worker could record its fingerprints and sizes.
 - After a crash, stores since the last write-back are dropped although the kernel still has them. A recorded page version would commit them if no other mount has changed the file.
 - Before Linux 6.9 an upgrade would need the worker to stop reading its device, which `fuser` does not offer. A killed worker can also leak the handle of an unanswered open there.
-- From reading: the successor does not know the kernel's size. So an unknown caller's first `RWF_APPEND` at a size that another mount had exceeded before the takeover is not recognized (K1).
+- After a crash, a handle's own changes count as another mount's. So an unknown caller's `ftruncate` through an `O_DIRECT` descriptor can fail once with `ESTALE`.

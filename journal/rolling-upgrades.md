@@ -53,7 +53,7 @@ In a running cluster such a node gets no connection, so it cannot lead.
 
 The tracer of stored types needs each root as a Rust type, and most of the 149 requests are private to their crates. A test in each of those crates, or a tracer in each route of the shipped binary, were the alternatives.
 Parsing the source with `syn` needs no hook, cannot miss a new request, and sees the serde attributes that compatibility depends on. It does not see into openraft's types, so it lists that crate's version.
-A prototype listed all requests and judged 13 kinds of change correctly. It is not in the repository yet, so no test detects a changed message.
+The test `wire_types` compares that listing with the stored one of each released version.
 
 ## Two wrong expectations of the test
 

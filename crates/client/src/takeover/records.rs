@@ -45,9 +45,9 @@ pub enum RecordKind {
     FileHandle = 6,
     DirectoryHandle = 7,
     LockHolder = 8,
+    WritableFile = 9,
     Ttl = 21,
     EarlyCreate = 20,
-    WritableFile = 9,
 }
 
 pub trait RecordValue: Serialize + DeserializeOwned {

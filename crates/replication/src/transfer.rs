@@ -232,9 +232,9 @@ impl Replica {
         let link = self.contacts.lock().round_trips.estimate_own_link(peers);
         let is_slower = |round_trip| is_much_slower(link.recent, round_trip, SLOW_ROUND_TRIP);
         // A comparison takes a further round trip on the slow link. Without one, each voter hands over at
-        // most once during its penalty.
-        let mut is_link_slow =
-            is_slower(link.usual) && is_stable && report.readiness == Readiness::Ready;
+        // most twice during its penalty. All followers get one if the delay of this leader jumps by a lease.
+        let is_unpenalized = report.readiness == Readiness::Ready || !context.delays.has_penalty();
+        let mut is_link_slow = is_slower(link.usual) && is_stable && is_unpenalized;
         if !is_link_slow && is_slower(Duration::ZERO) && Instant::now() >= *comparison_time {
             let connection = PeerConnection {
                 replica: self.clone(),

@@ -9,13 +9,12 @@ use crate::fixture::{get_log_level, get_seed};
 
 const MAX_CHECKPOINT_MS: u64 = 1500;
 
-/// Each of `kinds` hits the leader at the barrier of one checkpoint.
-fn check_checkpoints(retransmission_ms: u64, kinds: &[NodeFaultKind]) {
+/// Each of `kinds` hits the leader `delay_ms` after the barrier of one checkpoint.
+fn check_checkpoints(delay_ms: u64, kinds: &[NodeFaultKind]) {
     let mut job = MainJob::start(MainJobOptions {
         seed: get_seed(),
         shard_count: 1,
         background_mount_count: 0,
-        retransmission_ms,
         log_level: get_log_level(),
         ..MainJobOptions::default()
     });
@@ -24,7 +23,7 @@ fn check_checkpoints(retransmission_ms: u64, kinds: &[NodeFaultKind]) {
     for &kind in kinds {
         let times = job.save_checkpoint(|status, _| {
             let node = status.groups[1].leader.unwrap().0 as usize;
-            let start_ms = BARRIER_MS;
+            let start_ms = BARRIER_MS + delay_ms;
             vec![NodeFault {
                 kind,
                 node,
@@ -41,11 +40,16 @@ fn check_checkpoints(retransmission_ms: u64, kinds: &[NodeFaultKind]) {
 #[test]
 fn checkpoint_keeps_its_limit_if_the_link_of_the_leader_becomes_slow() {
     let kinds = [45, 150, 250].map(|delay_ms| NodeFaultKind::SlowLink { delay_ms });
-    check_checkpoints(MainJobOptions::default().retransmission_ms, &kinds);
+    check_checkpoints(0, &kinds);
 }
 
 #[test]
 fn checkpoint_keeps_its_limit_if_the_link_of_the_leader_becomes_lossy() {
     let kinds = [5, 10, 30].map(|percent| NodeFaultKind::LossyLink { percent });
-    check_checkpoints(MainJobOptions::default().retransmission_ms, &kinds);
+    check_checkpoints(0, &kinds);
+}
+
+#[test]
+fn checkpoint_keeps_its_limit_if_the_delay_of_the_leader_jumps_by_a_lease() {
+    check_checkpoints(432, &[NodeFaultKind::SlowLink { delay_ms: 373 }]);
 }

@@ -50,7 +50,42 @@ The shard receives the same messages in both. When mount B then creates that nam
 So an exact `O_EXCL` needs a message to survive before the call returns, and tolerating two failures makes that a commit. Creates without `O_EXCL` could be buffered as writes are. That was not built:
 the benchmark and `tempfile` use the flag, and a dead mount would delay every listing of the directory for 30 s.
 
-POSIX therefore needs two commits for each file under the lock. With a flush of 4 ms, 128 files take at least 128 x 2 x (2R + 4 ms), which exceeds 2 s from R = 2 ms on.
+The conclusion drawn from that, that POSIX needs two commits for each file under the lock, was wrong. The proof says that `open` must wait for a commit, and not that it must hold the lock meanwhile.
+
+## The create's commit outside the lock
+
+After the reply to `CREATE`, the kernel releases the directory's lock and checks the new file's permissions in `may_open`. Attributes without a TTL make that a `GETATTR`, whose error `open` returns.
+So the mount answers `CREATE` at once, sends the same mutation as before, and holds that `GETATTR` until the commit. Nothing is delegated, and the shard decides `O_EXCL` as before, also across a failover.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| The node id, which is the inode id | A table from nodes to inodes: 45 conversions, and the records of a takeover. Ids derived from the session: the low 32 bits of `st_ino` would collide | One log entry reserves 64 ids, in the background. The shard keeps no record of them |
+| An `open` without `O_EXCL` loses a race | Pointing the node at the winner's file, which may have a node already | `ESTALE`, on which the kernel resolves the path again. It does so once, so a thread that has had any `ESTALE` in 30 s creates under the lock |
+| The file belongs on another shard | Ignoring the placement, which would fill the shard of a large directory | The shard refuses, and the mount uses no ids there until a file stays |
+| The worker dies before the commit | | A record makes the successor answer `EIO`, as for any resent mutation. An upgrade waits for the commit |
+| The predicted names arrived with the first create's reply, which is now too late | Waiting for that reply | A series that starts is looked up beside the first create |
+| When to do it | Only after contention was seen: the first create of a checkpoint has no such evidence | Always |
+
+The kernel's NFS server can create without `may_open`, but the mount refuses exports. The scenario `creates_wait_outside_directory_lock` would show a kernel that omits the `GETATTR`.
+
+The costs: inotify reports a create before its commit, and also one that fails. A loser without `O_EXCL` resolves its path twice. After a failover, a file with an earlier reserved id is deleted only once all sessions have reported.
+The benchmark derived a create's wait for the lock from the order of the ranks' ends, which no longer shows it.
+
+## The convoy
+
+That alone left `many-files` at 2.3 s, although 128 renames hold the lock for 1.54 s. The lock is granted in order of arrival, and a create still takes it briefly. So each rank's next create waited behind the other seven renames,
+all eight then wrote together, and the lock was unused for 50 ms of each round. The mount cannot reorder the kernel's queue, but it can keep it short: the `close` before a predicted rename waits until the previous one's rename has begun.
+
+| | R | Before | Early creates | Also turns |
+|---|---|---|---|---|
+| `many-files`, second to fourth checkpoint | 2 ms | 3.06 to 3.09 s | 2.20, 2.39 s | 1.61 to 1.65 s |
+| | 10 ms | 6.79 s | 4.64, 4.77 s | Not run |
+| `standard`: last create; whole | 2 ms | 99 ms; 0.54 to 0.58 s | 34 ms; 0.54, 0.55 s | 34 ms; 0.53 to 0.55 s |
+
+`standard` gains nothing on four mounts, because the first rank already keeps the drives busy. A commit takes 12 ms here: two round trips, a flush, and the wait for the flush in progress.
+
+The rename's commit stays under the lock, so `many-files` needs 128 commits in series, and misses 2 s once one takes over 15 ms. The kernel sends no request after a rename's lock.
+An `ESTALE` would make it drop the lock and come back, but its second resolution of the path can fail although the rename has taken effect. That is a wrong answer, so it was not built.
 
 ## Unnamed files
 

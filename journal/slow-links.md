@@ -51,4 +51,21 @@ If that is also four times the long mean, it hands over without a comparison, wh
 | The age of an unanswered heartbeat | A heartbeat can wait for the follower's drive |
 | Followers depose the leader | They must wait for its lease, which takes longer than a handover on a link below 200 ms |
 
-This design has not been run yet. By arithmetic a handover ends about two delays and 130 ms after the fault. The open question is how often it happens without cause on an overloaded host.
+Twelve checkpoints for each kind gave the shard's leader that fault, and a second node, mostly a leader too, another of these six. The build also had [early creates](directory-lock.md), and the model a retransmission timeout of 20 ms instead of 200.
+So the columns differ in three changes, which were not measured apart.
+
+| Fault of the leader | Worst before | Worst; second worst |
+|---|---|---|
+| Lossy link | 2.56 s | 1.03; 1.00 s |
+| Flapping link or process | 1.96 s | 1.46; 1.34 s |
+| Slow link | 1.75 s | **2.05**; 1.30 s |
+| Partition from the mounts | 1.58 s | 1.49; 1.49 s |
+| Pause | | 1.43; 1.26 s |
+
+The 2.05 s had a delay of 373 ms, just above the lease and below the election timeout. Each follower took that silence for its own fault and began its penalty, so the leader compared links first, which cost another delay.
+It now skips the comparison also if it has no penalty itself. Alone, that fault took 1.72 s before and 1.34 s after; delays of 200, 300 and 500 ms took 1.10, 1.20 and 0.97 s without the change.
+
+With two faults in each of 72 checkpoints, all 18 kinds on all four targets (`--all-faults --seed 1`), the worst took 1.38 s. In a run of 52 with a fault on each leader, before the early creates, a leader was paused
+and its successor then cut off from the mounts. That took 1.56 s, for an election and a search for a relay in succession, and is not changed (K430).
+
+The other estimators of a peer's delay were not merged: those of drives and of relays measure other paths, and no measured fault needed it.

@@ -35,6 +35,12 @@ their copies take. So the writers advance at the rate at which the faulty nodes 
 With the timing of c6e99a02, all eight seeds pass, but the scenario still fails. A further attempt started up to 16 moves to a drive at once, also above the lower watermark, and was undone. The scenario failed in all three runs,
 with a slowest `close` of 5.3, 6.1 and 6.6 s, against 6.3, 6.5 and 9.1 s without the change. The machine was overloaded in all runs.
 
+## Tails on slow drives
+
+With 409fb719, 49 of the liveness seeds 0 to 49 passed. In seed 9, the cleaner's copies had taken every zone, and waited for the slow drives. Bulk writers went on in their impaired segments, but a small flush needed a new staging segment,
+and could borrow only a healthy tail. After 3 s without any segment, a writer now also borrows an impaired one.
+The scenario still failed with that, in one run at a load average of 94: its slowest `close` took 5.7 s. The scenario of K102 passed in one run at that load.
+
 ## Tests
 
 `no_call_stalls_beside_slow_nodes_while_the_cleaner_runs`, and the scenario `K19`, which is expected to fail in some runs.

@@ -37,6 +37,21 @@ The guesses were a hang of the mount, or the fallback. It was the fallback: a ba
 The mount refused it, and 20,000 links in one directory then took one commit each. Two of three destinations are on another shard, and `tree remove` had the same bug.
 It hid because the fallback is silent and correct, and because the kernel caches the id itself after a lookup, so that batches of subdirectories often worked. The test now watches for the fallback's inotify events.
 
+## Copies inside the mount
+
+With K414 fixed, a copy still took about 25 system calls and 2,000 files a second. Now a batch names up to 800 sources of at most 256 KiB, and the mount copies them itself.
+The objection above, that an inode number bypasses the ancestors' permissions, is met by a token: a keyed hash of the inode and the user, which the mount gives only to a caller that the kernel has let reach the file.
+The command also sorts 32,768 entries by inode, and not one page, so that its reads have neighbors. The two changes were not measured apart.
+
+Three alternating runs of `scripts/bench-tree` on 32 idle cores, in files a second:
+
+| Build | `copy` | `clone` | `remove` |
+|---|---|---|---|
+| K414 fixed | 1,920, 1,958, 2,069 | | 20,489, 22,445, 21,884 |
+| Copies inside the mount | 5,608, 5,816, 6,065 | 28,222, 29,386, 27,937 | 26,698, 29,896, 29,167 |
+
+The code of `remove` is the same in both rows. In the second, its files have clones. A source on another filesystem still takes the system calls.
+
 ## Limits
 
 Security modules see no `unlink` or `link` for a batch. The manual says so.

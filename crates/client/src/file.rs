@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_protocol::file::{
-    Attributes, ChangeRange, CreatedFile, ExtentPage, FileKind, MAX_FILE_SIZE_BYTES,
+    Attributes, ChangeRange, CreateInode, CreatedFile, ExtentPage, FileKind, MAX_FILE_SIZE_BYTES,
 };
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
@@ -115,6 +115,15 @@ impl Client {
         ids: Option<ReservedIds>,
     ) -> Result<File> {
         let request = new_inode.into_request(FileKind::Regular)?;
+        self.send_creation(request, access, ids).await
+    }
+
+    pub(crate) async fn send_creation(
+        &self,
+        request: CreateInode,
+        access: Access,
+        ids: Option<ReservedIds>,
+    ) -> Result<File> {
         let (sessions, mut writer_sessions) = (&self.state.sessions, Vec::new());
         if access == Access::ReadWrite {
             sessions.wait_for_session(request.parent.shard()).await;
@@ -365,7 +374,10 @@ impl File {
         self.access_dropped_writes(|record| record.compute_accepted_size(size_bytes))
     }
 
-    fn access_dropped_writes<T>(&self, access: impl FnOnce(&mut DroppedWrites) -> T) -> T {
+    pub(crate) fn access_dropped_writes<T>(
+        &self,
+        access: impl FnOnce(&mut DroppedWrites) -> T,
+    ) -> T {
         let pipeline = &self.inode.client.state.pipeline;
         (pipeline.access_dropped_writes(self.inode.id, access)).expect("the file is open")
     }
@@ -498,7 +510,7 @@ impl File {
         Ok(())
     }
 
-    fn check_write(&self, position: WritePosition, length_bytes: u64) -> Result<()> {
+    pub(crate) fn check_write(&self, position: WritePosition, length_bytes: u64) -> Result<()> {
         if self.access == Access::ReadOnly {
             return Err(FileError::NotPermitted.into());
         }

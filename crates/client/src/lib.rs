@@ -4,6 +4,7 @@
 //! cancelled by dropping its future; a cancelled mutation may still take effect.
 
 mod activity;
+mod copies;
 mod file;
 mod locks;
 mod mmap;
@@ -27,6 +28,7 @@ use shinglefs_segment::{NeighborReader, SegmentReader, SegmentWriter};
 use shinglefs_session::{Leases, Sessions};
 
 pub use activity::{ActivityRecorder, CompletedFlush};
+pub use copies::CopyMode;
 pub use file::{Access, File};
 pub use locks::{ExclusiveLock, LockRequest};
 pub use mmap::{ChangeKind, PAGE_BYTES, RangeChange, RecordSeal, SpillFile};

@@ -186,6 +186,10 @@ impl MetadataService {
         self.add_route(router, ShardLeader::reserve_inodes);
         self.add_operation::<CreateInode>(router, Operation::Create);
         self.add_lookups(router, ShardLeader::create_leased_file);
+        self.add_operation(router, Operation::Clone);
+        self.add_route(router, |leader, request| {
+            leader.change_file(request, Change::CloneRange)
+        });
         self.add_operation::<CreateLink>(router, Operation::Link);
         self.add_operation::<RemoveEntry>(router, Operation::Remove);
         self.add_operation::<RenameEntry>(router, Operation::Rename);

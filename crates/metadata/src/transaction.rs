@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use shinglefs_protocol::TransactionId;
+use shinglefs_protocol::clone::CopySource;
 use shinglefs_protocol::file::{Attributes, EntryTarget, FileKind, Timestamp};
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{InodeId, SessionId, ShardId, TreeId, define_queries};
@@ -78,9 +79,19 @@ pub enum Step {
         inode: InodeId,
         tree: TreeId,
     },
+    /// Links a new file that shares the extents of a source. An intent creates it at once, as an orphan.
+    CloneInode(NewInode, Box<CopySource>),
 }
 
 impl Step {
+    /// Returns the inode that this step creates.
+    pub fn find_new_inode(&self) -> Option<&NewInode> {
+        match self {
+            Self::CreateInode(new_inode) | Self::CloneInode(new_inode, _) => Some(new_inode),
+            _ => None,
+        }
+    }
+
     pub fn shard(&self) -> ShardId {
         match self {
             Self::SetEntry { parent: inode, .. }
@@ -90,7 +101,7 @@ impl Step {
             | Self::RequireNonEmpty(inode)
             | Self::DropLink { inode, .. }
             | Self::MoveInode { inode, .. } => inode.shard(),
-            Self::CreateInode(new_inode) => new_inode.shard,
+            Self::CreateInode(new_inode) | Self::CloneInode(new_inode, _) => new_inode.shard,
             Self::LockTopology(_) => ShardId::ROOT,
         }
     }

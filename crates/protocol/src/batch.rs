@@ -7,17 +7,21 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::InodeId;
 use crate::file::FileKind;
+use crate::{InodeId, ShardId};
 
 /// With a decimal cookie appended, which is 0 at first, its value is a [`ListedPage`].
 pub const LIST_XATTR_PREFIX: &str = "system.shinglefs.list.";
 /// Setting it to an [`EntryBatch`] applies that.
 pub const BATCH_XATTR: &str = "system.shinglefs.batch";
+/// On a regular file, its value is the file's [`ListedEntry::token`].
+pub const TOKEN_XATTR: &str = "system.shinglefs.token";
+/// The largest file for [`EntryChange::Copy`]. The kernel holds the directory's lock during a batch.
+pub const MAX_COPIED_FILE_BYTES: u64 = 256 << 10;
 /// The kernel's limit for the value of an extended attribute.
 pub const MAX_VALUE_BYTES: usize = 64 * 1024;
 /// Above the encoded size of a [`ListedEntry`] or an [`EntryChange`] without its name.
-const ENTRY_OVERHEAD_BYTES: usize = 56;
+const ENTRY_OVERHEAD_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListedEntry {
@@ -27,6 +31,8 @@ pub struct ListedEntry {
     pub link_count: u32,
     pub size_bytes: u64,
     pub allocated_bytes: u64,
+    /// Proves to the mount's current worker that this user has reached the inode through a path.
+    pub token: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,10 +55,16 @@ pub enum EntryChange {
     Remove {
         is_directory: bool,
     },
-    /// With mode 0700.
-    CreateDirectory,
+    /// With mode 0700, and preferably on this shard.
+    CreateDirectory(Option<ShardId>),
     /// Names an `O_TMPFILE` that the caller owns and this mount has open.
     Link(InodeId),
+    /// Creates a copy of a regular file that the caller may read.
+    Copy {
+        source: InodeId,
+        token: u64,
+        is_clone: bool,
+    },
 }
 
 /// Returns how many of the first `names` fit in one value.
@@ -81,12 +93,23 @@ mod tests {
                 link_count: u32::MAX,
                 size_bytes: u64::MAX,
                 allocated_bytes: u64::MAX,
+                token: u64::MAX,
             };
             let page = ListedPage {
                 entries: vec![entry; count],
                 next_cookie: Some(u64::MAX),
             };
             assert!(count > 200 && crate::codec::encode(&page).len() <= MAX_VALUE_BYTES);
+            let change = EntryChange::Copy {
+                source: InodeId(u64::MAX),
+                token: u64::MAX,
+                is_clone: true,
+            };
+            let batch = EntryBatch {
+                directory: InodeId(u64::MAX),
+                changes: vec![(page.entries[0].name.clone(), change); count],
+            };
+            assert!(crate::codec::encode(&batch).len() <= MAX_VALUE_BYTES);
         }
     }
 }

@@ -5,6 +5,7 @@
 pub mod acl;
 pub mod activity;
 pub mod batch;
+pub mod clone;
 pub mod cluster;
 pub mod cluster_update;
 pub mod codec;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
-use shinglefs_tree::{Progress, copy_tree, measure_tree, remove_tree, set_tree_seal};
+use shinglefs_tree::{Progress, clone_tree, copy_tree, measure_tree, remove_tree, set_tree_seal};
 
 use crate::process::print_line;
 
@@ -17,6 +17,11 @@ pub enum TreeCommand {
     Remove { path: PathBuf },
     /// Make DESTINATION a copy of the directory SOURCE, like `cp -aT`; repeat it to resume
     Copy {
+        source: PathBuf,
+        destination: PathBuf,
+    },
+    /// Do the same within one mount, without copying data: each file shares the bytes of its source
+    Clone {
         source: PathBuf,
         destination: PathBuf,
     },
@@ -86,6 +91,14 @@ pub async fn run_tree(command: TreeCommand) -> Result<()> {
                 copy_tree(&source, &destination, report.clone()).await?;
                 let size = DecimalBytes(report.size_bytes.load(Relaxed));
                 format!("Copied or found unchanged {}, with {size}.", format_count())
+            }
+            TreeCommand::Clone {
+                source,
+                destination,
+            } => {
+                clone_tree(&source, &destination, report.clone()).await?;
+                let size = DecimalBytes(report.size_bytes.load(Relaxed));
+                format!("Cloned or found unchanged {}, with {size}.", format_count())
             }
             TreeCommand::Seal { path } => {
                 set_tree_seal(&path, true, report.clone()).await?;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use shinglefs_client::{Access, Client, File, NewInode, WritePosition};
+use shinglefs_client::{Access, Client, CopyMode, File, NewInode, WritePosition};
+use shinglefs_protocol::clone::{CloneFile, CopySource};
 use shinglefs_protocol::file::{DirectoryEntry, RemoveEntry};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use tokio::time::sleep;
@@ -58,6 +59,20 @@ pub async fn write_file(client: &Client, path: &Path, content: &[u8]) -> Result<
         .await?;
     let result = file.write(WritePosition::At(0), content).await;
     result.and(verify_credit(file.close().await))
+}
+
+pub async fn clone_file(client: &Client, source: &Path, (parent, name): &Path) -> Result<()> {
+    let attributes = client.look_up(source.0, source.1.clone()).await?;
+    let request = CloneFile {
+        parent: *parent,
+        name: name.clone(),
+        source: CopySource {
+            attributes,
+            permissions: attributes.permissions(),
+            has_trusted_xattrs: true,
+        },
+    };
+    client.copy_file(request, CopyMode::Clone).await
 }
 
 /// Returns `None` if the name does not exist.

@@ -105,7 +105,8 @@ impl Profile {
     pub fn add_extensions(&mut self, generator: &mut ChaCha8Rng) {
         self.faults
             .extend(choose_subset(generator, &FaultKind::EXTENDED, 4));
-        self.workloads.push(WorkloadKind::Probe);
+        self.workloads
+            .extend([WorkloadKind::Probe, WorkloadKind::Versions]);
         self.is_repair_unaided = generator.random();
         let cluster = &mut self.cluster;
         let zones_per_drive = 168 / cluster.data_drives_per_node as u32;

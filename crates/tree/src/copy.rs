@@ -1,4 +1,4 @@
-//! `tree copy`.
+//! `tree copy` and `tree clone`.
 //!
 //! Invariants:
 //! - A file gets its name when it is complete and durable, so a repeated copy may skip it by size and time.
@@ -11,6 +11,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -19,14 +20,16 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::batch::{EntryChange, ListedEntry};
-use shinglefs_protocol::file::FileKind;
+use shinglefs_protocol::batch::{
+    EntryChange, ListedEntry, MAX_COPIED_FILE_BYTES, count_fitting_entries,
+};
+use shinglefs_protocol::file::{CLUSTER_XATTR, FileKind};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 
 use crate::attributes::InodeAttributes;
-use crate::copy_entry::{copy_file, copy_node, link_inode, update_existing};
-use crate::directory::{Cursor, Directory};
+use crate::copy_entry::{clone_file, copy_file, copy_node, link_inode, update_existing};
+use crate::directory::{Cursor, Directory, get_descriptor_path};
 use crate::walk::{Visitor, report_children, walk_tree};
 use crate::{Progress, run_blocking};
 
@@ -40,6 +43,7 @@ type LinkTarget = Option<PathBuf>;
 struct Job {
     root: OwnedFd,
     root_id: (u64, InodeId),
+    is_clone: bool,
     permits: Arc<Semaphore>,
     link_targets: Mutex<HashMap<(u64, InodeId), watch::Receiver<LinkTarget>>>,
     progress: Arc<dyn Progress>,
@@ -49,7 +53,8 @@ struct Copier {
     source: Directory,
     destination: Directory,
     relative_path: PathBuf,
-    has_existing_entries: bool,
+    /// Whether `destination` had entries, or a batch has failed in part.
+    may_have_entries: AtomicBool,
     job: Arc<Job>,
 }
 
@@ -62,6 +67,29 @@ pub async fn copy_tree(
     destination: &Path,
     progress: Arc<dyn Progress>,
 ) -> Result<()> {
+    run_job(source, destination, false, progress).await
+}
+
+/// Does the same within one mount, where each file shares the stored bytes of its source.
+pub async fn clone_tree(
+    source: &Path,
+    destination: &Path,
+    progress: Arc<dyn Progress>,
+) -> Result<()> {
+    run_job(source, destination, true, progress).await
+}
+
+/// A clone's inode is on the shard of its source, so an entry on that shard saves a transaction.
+fn describe_directory(source: InodeId, is_clone: bool) -> EntryChange {
+    EntryChange::CreateDirectory(is_clone.then_some(source.shard()))
+}
+
+async fn run_job(
+    source: &Path,
+    destination: &Path,
+    is_clone: bool,
+    progress: Arc<dyn Progress>,
+) -> Result<()> {
     let context = || format!("cannot copy {source:?} to {destination:?}");
     let input = Directory::open(source)?;
     let is_absent = !destination.try_exists().with_context(context)?;
@@ -69,6 +97,12 @@ pub async fn copy_tree(
         true => Directory::locate_parent(destination)?.0,
         false => Directory::locate(destination)?,
     };
+    ensure!(
+        !is_clone
+            || ancestor.device == input.device
+                && rustix::fs::fgetxattr(&input.descriptor, CLUSTER_XATTR, &mut [0_u8; 0]).is_ok(),
+        "{source:?} and {destination:?} are not in one shinglefs mount"
+    );
     loop {
         ensure!(
             ancestor.get_id() != input.get_id(),
@@ -80,12 +114,18 @@ pub async fn copy_tree(
         }
     }
     if is_absent {
-        rustix::fs::mkdir(destination, Mode::RWXU).with_context(context)?;
+        let (parent, name) = Directory::locate_parent(destination)?;
+        let change = (name, describe_directory(input.inode, is_clone));
+        let parent = Directory::open(&get_descriptor_path(&parent.descriptor));
+        if !parent.is_ok_and(|parent| parent.try_batch(&[change])) {
+            rustix::fs::mkdir(destination, Mode::RWXU).with_context(context)?;
+        }
     }
     let output = Directory::open(destination)?;
     let job = Job {
         root: output.descriptor.try_clone()?,
         root_id: output.get_id(),
+        is_clone,
         permits: Arc::new(Semaphore::new(PERMIT_COUNT)),
         link_targets: Mutex::default(),
         progress,
@@ -106,18 +146,23 @@ impl Copier {
         if !mode.contains(Mode::RWXU) {
             rustix::fs::fchmod(&destination.descriptor, mode | Mode::RWXU)?;
         }
-        let has_existing_entries = !destination.list_page(&mut Cursor::Start)?.is_empty();
+        let is_empty = destination.list_entries(&mut Cursor::Start, 1)?.is_empty();
         Ok(Self {
             source,
             destination,
             relative_path,
-            has_existing_entries,
+            may_have_entries: AtomicBool::new(!is_empty),
             job,
         })
     }
 
-    fn report_entry(&self, entry: ListedEntry, result: Result<()>) -> bool {
+    fn report_entry(&self, (entry, sender): BatchEntry, result: Result<()>) -> bool {
         if result.is_ok() {
+            if let Some(sender) = sender {
+                sender.send_replace(Some(
+                    self.relative_path.join(OsStr::from_bytes(&entry.name)),
+                ));
+            }
             self.job.progress.add_entries(1, entry.allocated_bytes);
         }
         self.finish_children(vec![(entry.name, result.map(|()| true))])
@@ -130,13 +175,65 @@ impl Copier {
             destination,
             ..
         } = self;
-        if self.has_existing_entries && update_existing(source, destination, &entry.name)? {
+        if self.may_have_entries.load(Relaxed)
+            && update_existing(source, destination, &entry.name)? == Some(true)
+        {
             return Ok(None);
         }
         match entry.kind {
+            FileKind::Regular if self.job.is_clone => {
+                clone_file(source, destination, &entry.name).map(|()| None)
+            }
             FileKind::Regular => copy_file(source, destination, &entry.name).map(Some),
             _ => copy_node(source, destination, &entry.name).map(|()| None),
         }
+    }
+
+    /// Whether the mount can copy `entry` by itself.
+    fn is_delegable(&self, entry: &ListedEntry) -> bool {
+        entry.kind == FileKind::Regular
+            && self.source.device == self.destination.device
+            && (self.job.is_clone || entry.size_bytes <= MAX_COPIED_FILE_BYTES)
+    }
+
+    /// Lets the mount copy the entries that are absent from the destination. Returns those that remain.
+    async fn delegate_batch(self: Arc<Self>, mut batch: Vec<BatchEntry>) -> Vec<BatchEntry> {
+        let mut remainder = Vec::new();
+        if self.may_have_entries.load(Relaxed) {
+            let updates = std::mem::take(&mut batch).into_iter().map(|entry| {
+                let copier = self.clone();
+                run_blocking(move || {
+                    let result =
+                        update_existing(&copier.source, &copier.destination, &entry.0.name);
+                    (result, entry)
+                })
+            });
+            for (result, entry) in join_all(updates).await {
+                match result {
+                    Ok(None) => batch.push(entry),
+                    Ok(Some(true)) => _ = self.report_entry(entry, Ok(())),
+                    Ok(Some(false)) | Err(_) => remainder.push(entry),
+                }
+            }
+        }
+        let changes = Vec::from_iter(batch.iter().map(|(entry, _)| {
+            let change = EntryChange::Copy {
+                source: entry.inode,
+                token: entry.token,
+                is_clone: self.job.is_clone,
+            };
+            (entry.name.clone(), change)
+        }));
+        let copier = self.clone();
+        if run_blocking(move || copier.destination.try_batch(&changes)).await {
+            for entry in batch {
+                self.report_entry(entry, Ok(()));
+            }
+        } else {
+            self.may_have_entries.store(true, Relaxed);
+            remainder.extend(batch);
+        }
+        remainder
     }
 
     async fn copy_batch(self: Arc<Self>, batch: Vec<BatchEntry>) -> bool {
@@ -163,12 +260,7 @@ impl Copier {
                     Some(file) if !is_linked => link_inode(&file, &self.destination, &entry.name),
                     _ => Ok(()),
                 });
-                if let Some(sender) = sender.filter(|_| result.is_ok()) {
-                    sender.send_replace(Some(
-                        self.relative_path.join(OsStr::from_bytes(&entry.name)),
-                    ));
-                }
-                is_complete &= self.report_entry(entry, result);
+                is_complete &= self.report_entry((entry, sender), result);
             }
             is_complete
         })
@@ -199,19 +291,36 @@ impl Copier {
                 link_inode(&inode, &self.destination, &entry.name)
             };
             let result = create_link();
-            self.report_entry(
-                ListedEntry {
-                    allocated_bytes: 0,
-                    ..entry
-                },
-                result,
-            )
+            let entry = ListedEntry {
+                allocated_bytes: 0,
+                ..entry
+            };
+            self.report_entry((entry, None), result)
         })
         .await
     }
 }
 
+/// Returns batches with their permit counts.
+fn split_batches(files: Vec<BatchEntry>) -> Vec<(u64, Vec<BatchEntry>)> {
+    let mut batches = Vec::<(u64, Vec<_>)>::new();
+    for file in files {
+        let permit_count = (1 + (file.0.allocated_bytes >> 20)).min(BATCH_PERMIT_COUNT);
+        match batches.last_mut() {
+            Some((total, batch)) if *total + permit_count <= BATCH_PERMIT_COUNT => {
+                *total += permit_count;
+                batch.push(file);
+            }
+            _ => batches.push((permit_count, vec![file])),
+        }
+    }
+    batches
+}
+
 impl Visitor for Copier {
+    /// A listing has the order of hashes, so only a large part of it has neighbors on the drives.
+    const MIN_PAGE_ENTRY_COUNT: usize = 32 << 10;
+
     fn directory(&self) -> &Directory {
         &self.source
     }
@@ -219,12 +328,15 @@ impl Visitor for Copier {
     async fn visit_page(self: Arc<Self>, mut entries: Vec<ListedEntry>) -> bool {
         // Files that were created in turn are neighbors on the drives.
         entries.sort_unstable_by_key(|entry| entry.inode);
-        let (mut tasks, mut batches, mut directories) =
-            (JoinSet::new(), Vec::<(u64, Vec<_>)>::new(), Vec::new());
+        let (mut tasks, mut directories) = (JoinSet::new(), Vec::new());
+        let (mut delegable_files, mut files) = (Vec::new(), Vec::new());
         for entry in entries {
             let mut sender = None;
             if entry.kind == FileKind::Directory {
-                directories.push((entry.name, EntryChange::CreateDirectory));
+                directories.push((
+                    entry.name,
+                    describe_directory(entry.inode, self.job.is_clone),
+                ));
                 continue;
             } else if entry.link_count > 1 {
                 match self
@@ -242,19 +354,20 @@ impl Visitor for Copier {
                     }
                 }
             }
-            let permit_count = (1 + (entry.allocated_bytes >> 20)).min(BATCH_PERMIT_COUNT);
-            match batches.last_mut() {
-                Some((total, batch)) if *total + permit_count <= BATCH_PERMIT_COUNT => {
-                    *total += permit_count;
-                    batch.push((entry, sender));
-                }
-                _ => batches.push((permit_count, vec![(entry, sender)])),
+            match self.is_delegable(&entry) {
+                true => delegable_files.push((entry, sender)),
+                false => files.push((entry, sender)),
             }
         }
         // `enter_child` creates those that this does not.
         let copier = self.clone();
         run_blocking(move || copier.destination.try_batch(&directories)).await;
-        for (permit_count, batch) in batches {
+        while !delegable_files.is_empty() {
+            let count = count_fitting_entries(delegable_files.iter().map(|file| &file.0.name));
+            let batch = delegable_files.drain(..count).collect();
+            files.extend(self.clone().delegate_batch(batch).await);
+        }
+        for (permit_count, batch) in split_batches(files) {
             let permits = self
                 .job
                 .permits

@@ -5,8 +5,11 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, SeekFrom, Stat};
 use rustix::io::Errno;
+use shinglefs_protocol::batch::{EntryChange, TOKEN_XATTR};
+use shinglefs_protocol::{InodeId, codec};
 use twox_hash::XxHash3_64;
 
 use crate::attributes::{InodeAttributes, has_same_version};
@@ -86,11 +89,15 @@ fn copy_content(input: &File, output: &File, status: &Stat) -> Result<()> {
     Ok(())
 }
 
-/// Whether `destination` has an equal entry, whose attributes it then updates. Its other links must be
-/// those of the source, or they would change too.
-pub fn update_existing(source: &Directory, destination: &Directory, name: &[u8]) -> Result<bool> {
+/// Returns whether the entry of `destination`, if any, is equal, and then updates its attributes. Its other
+/// links must be those of the source, or they would change too.
+pub fn update_existing(
+    source: &Directory,
+    destination: &Directory,
+    name: &[u8],
+) -> Result<Option<bool>> {
     let existing = match open_entry(destination, name, OFlags::PATH) {
-        Err(Errno::NOENT) => return Ok(false),
+        Err(Errno::NOENT) => return Ok(None),
         result => result?,
     };
     let (input, status) = (
@@ -105,7 +112,22 @@ pub fn update_existing(source: &Directory, destination: &Directory, name: &[u8])
     if is_equal {
         attributes.apply(&existing)?;
     }
-    Ok(is_equal)
+    Ok(Some(is_equal))
+}
+
+/// Clones one regular file, with a token of the mount's current worker.
+pub fn clone_file(source: &Directory, destination: &Directory, name: &[u8]) -> Result<()> {
+    let input = open_entry(source, name, OFlags::RDONLY | OFlags::NONBLOCK)?;
+    let mut value = [0; 16];
+    let length_bytes = rustix::fs::fgetxattr(&input, TOKEN_XATTR, &mut value)?;
+    let change = EntryChange::Copy {
+        source: InodeId::from_number(rustix::fs::fstat(&input)?.st_ino),
+        token: codec::decode(&value[..length_bytes])?,
+        is_clone: true,
+    };
+    create_or_replace(destination, name, |name| {
+        destination.apply_batch(&[(Bytes::copy_from_slice(name), change)])
+    })
 }
 
 /// Returns a complete and durable copy without a name.

@@ -61,6 +61,7 @@ pub fn describe_entry(name: Bytes, status: &Stat) -> ListedEntry {
         link_count: status.st_nlink as u32,
         size_bytes: status.st_size as u64,
         allocated_bytes: status.st_blocks as u64 * 512,
+        token: 0,
     }
 }
 
@@ -154,8 +155,20 @@ impl Directory {
         codec::decode(&value[..length_bytes]).map_err(io::Error::other)
     }
 
-    /// Returns the next entries, and advances `cursor`.
-    pub fn list_page(&self, cursor: &mut Cursor) -> io::Result<Vec<ListedEntry>> {
+    /// Returns at least `min_count` further entries, or all, and advances `cursor`.
+    pub fn list_entries(
+        &self,
+        cursor: &mut Cursor,
+        min_count: usize,
+    ) -> io::Result<Vec<ListedEntry>> {
+        let mut entries = Vec::new();
+        while entries.len() < min_count && !matches!(cursor, Cursor::End) {
+            entries.extend(self.list_page(cursor)?);
+        }
+        Ok(entries)
+    }
+
+    fn list_page(&self, cursor: &mut Cursor) -> io::Result<Vec<ListedEntry>> {
         let page = match std::mem::replace(cursor, Cursor::End) {
             Cursor::Start => match self.request_page(0) {
                 Ok(page) => page,
@@ -194,7 +207,12 @@ impl Directory {
     }
 
     /// Returns whether all `changes` are applied. If not, any of them may be.
-    pub fn try_batch(&self, mut changes: &[(Bytes, EntryChange)]) -> bool {
+    pub fn try_batch(&self, changes: &[(Bytes, EntryChange)]) -> bool {
+        self.apply_batch(changes).is_ok()
+    }
+
+    /// Does the same, and returns the error of one change.
+    pub fn apply_batch(&self, mut changes: &[(Bytes, EntryChange)]) -> rustix::io::Result<()> {
         while !changes.is_empty() {
             let count = count_fitting_entries(changes.iter().map(|change| &change.0));
             let batch = EntryBatch {
@@ -202,13 +220,9 @@ impl Directory {
                 changes: changes[..count].to_vec(),
             };
             let value = codec::encode(&batch);
-            if rustix::fs::fsetxattr(&self.descriptor, BATCH_XATTR, &value, XattrFlags::empty())
-                .is_err()
-            {
-                return false;
-            }
+            rustix::fs::fsetxattr(&self.descriptor, BATCH_XATTR, &value, XattrFlags::empty())?;
             changes = &changes[count..];
         }
-        true
+        Ok(())
     }
 }

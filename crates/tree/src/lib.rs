@@ -14,7 +14,7 @@ mod seal;
 mod usage;
 mod walk;
 
-pub use copy::copy_tree;
+pub use copy::{clone_tree, copy_tree};
 pub use remove::remove_tree;
 pub use seal::set_tree_seal;
 pub use usage::{Usage, measure_tree};

@@ -18,6 +18,9 @@ const MAX_CONCURRENT_DIRECTORY_COUNT: usize = 128;
 
 /// A command's state for one directory. Its methods other than `visit_page` may block.
 pub trait Visitor: Send + Sync + Sized + 'static {
+    /// [`Self::visit_page`] receives at least this many entries, unless they are the last.
+    const MIN_PAGE_ENTRY_COUNT: usize = 1;
+
     fn directory(&self) -> &Directory;
 
     /// Precedes the visits of the subdirectories among `entries`. Returns whether all succeeded.
@@ -66,8 +69,14 @@ fn visit_directory<V: Visitor>(
         while !matches!(cursor, Cursor::End) {
             let (lister, page);
             lister = visitor.clone();
-            (page, cursor) =
-                run_blocking(move || (lister.directory().list_page(&mut cursor), cursor)).await;
+            (page, cursor) = run_blocking(move || {
+                let directory = lister.directory();
+                (
+                    directory.list_entries(&mut cursor, V::MIN_PAGE_ENTRY_COUNT),
+                    cursor,
+                )
+            })
+            .await;
             let entries = page?;
             let subdirectories = entries
                 .iter()

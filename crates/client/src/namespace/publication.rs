@@ -32,7 +32,7 @@ impl Client {
     }
 
     /// Commits the buffered writes of `inode`, and fails if it is incomplete.
-    pub(crate) async fn commit_file(&self, inode: InodeId) -> Result<()> {
+    pub async fn commit_file(&self, inode: InodeId) -> Result<()> {
         self.flush_inode(inode).await?;
         self.state.pipeline.refresh_dropped_writes(inode).await?;
         let pipeline = &self.state.pipeline;

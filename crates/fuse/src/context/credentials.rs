@@ -10,7 +10,7 @@ use shinglefs_protocol::file::Permissions;
 
 use crate::context::RequestContext;
 use crate::context::callers::Caller;
-use crate::requests::privileges::SETGID;
+use crate::requests::privileges::{SETGID, SETUID};
 
 pub struct Credentials {
     uid: u32,
@@ -98,6 +98,20 @@ impl Credentials {
 
     pub fn may_set_setgid(&self, inode: Permissions) -> bool {
         self.gids.contains(&inode.gid) || self.has_capability(CapabilitySet::FSETID, inode)
+    }
+
+    /// Returns what `cp -a` would leave of the permissions `source`, in a new file with `default_gid`.
+    pub fn limit_permissions(&self, source: Permissions, default_gid: u32) -> Permissions {
+        let is_member = self.gids.contains(&source.gid);
+        let capabilities = CapabilitySet::CHOWN | CapabilitySet::FOWNER | CapabilitySet::FSETID;
+        if self.uid == source.uid && is_member || self.has_capability(capabilities, source) {
+            return source;
+        }
+        Permissions {
+            mode: source.mode & !(SETUID | SETGID),
+            uid: self.uid,
+            gid: if is_member { source.gid } else { default_gid },
+        }
     }
 
     /// Applies the mode and the access ACL. Unknown groups neither grant nor evade an entry.

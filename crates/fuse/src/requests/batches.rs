@@ -3,30 +3,68 @@
 //! The kernel checks no permission for them, so the mount refuses whatever it cannot prove permitted.
 //! It learns of the changes as it does of another mount's.
 
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+
 use bytes::Bytes;
 use fuser::{Errno, INodeNo};
 use futures::future::join_all;
 use rustix::fs::Access;
-use shinglefs_client::NewInode;
+use rustix::thread::CapabilitySet;
+use shinglefs_client::{CopyMode, NewInode};
 use shinglefs_protocol::batch::{
-    EntryBatch, EntryChange, ListedEntry, ListedPage, count_fitting_entries,
+    EntryBatch, EntryChange, ListedEntry, ListedPage, MAX_COPIED_FILE_BYTES, count_fitting_entries,
 };
-use shinglefs_protocol::file::{Attributes, CreateLink, DirectoryEntry, RemoveEntry};
+use shinglefs_protocol::clone::{CloneFile, CopySource};
+use shinglefs_protocol::file::{Attributes, CreateLink, DirectoryEntry, FileKind, RemoveEntry};
 use shinglefs_protocol::seal::SealBatch;
 use shinglefs_protocol::session::MAX_PENDING_MUTATION_COUNT;
-use shinglefs_protocol::{Error, FileError, codec};
+use shinglefs_protocol::{Error, FileError, InodeId, codec};
 use tokio::sync::Semaphore;
 
+use crate::cache::pages::WHOLE_FILE;
 use crate::context::RequestContext;
 use crate::convert::RequestResult;
 use crate::requests::permissions::{PermissionChecker, STICKY_BIT};
+use crate::requests::privileges::SETGID;
+use shinglefs_protocol::acl::AclKind;
 
 /// The other half of a session's window stays free for the host's jobs.
 static CHANGE_PERMITS: Semaphore = Semaphore::const_new(MAX_PENDING_MUTATION_COUNT as usize / 2);
 
+/// A copy takes one more permit for this many bytes, which bounds the memory of its reads.
+const BYTES_PER_PERMIT: u64 = 32 << 10;
+
+/// Only a caller that the kernel has let reach `inode` learns the result. Like a descriptor with `O_PATH`,
+/// it then stands for the permissions of the ancestors.
+pub fn compute_token(inode: InodeId, requester: RequestContext) -> u64 {
+    static SECRET_KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    SECRET_KEY.hash_one((inode.0, requester.uid))
+}
+
 pub struct Batches<'a>(pub &'a PermissionChecker);
 
 impl Batches<'_> {
+    /// Returns the attributes of the sources in `batch` that have a valid token and no uncommitted change.
+    async fn fetch_sources(
+        &self, requester: RequestContext, batch: &EntryBatch,
+    ) -> RequestResult<BTreeMap<InodeId, Attributes>> {
+        let PermissionChecker { client, nodes, .. } = self.0;
+        let mut inodes = Vec::new();
+        for (_, change) in &batch.changes {
+            if let EntryChange::Copy { source, token, .. } = *change
+                && token == compute_token(source, requester)
+            {
+                if let Some(cache) = nodes.find_cache(source) {
+                    cache.collect_stores(WHOLE_FILE).await?;
+                }
+                inodes.extend(client.commit_file(source).await.is_ok().then_some(source));
+            }
+        }
+        Ok(client.get_batch_attributes(inodes).await?)
+    }
+
     pub async fn list_page(
         &self, requester: RequestContext, node: INodeNo, cookie: &[u8],
     ) -> RequestResult<Bytes> {
@@ -55,6 +93,7 @@ impl Batches<'_> {
             link_count: attributes.link_count,
             size_bytes: attributes.size_bytes,
             allocated_bytes: attributes.allocated_bytes,
+            token: compute_token(attributes.inode, requester),
         }));
         let page = ListedPage {
             entries,
@@ -120,8 +159,45 @@ impl Batches<'_> {
         if directory.mode & STICKY_BIT != 0 && !credentials.may_act_as_owner(directory) {
             return Err(Errno::EPERM.into());
         }
+        let sources = self.fetch_sources(requester, &batch).await?;
+        let has_trusted_xattrs =
+            !sources.is_empty() && requester.has_global_capability(CapabilitySet::SYS_ADMIN);
+        let default_gid = match directory.mode & SETGID {
+            0 => requester.gid,
+            _ => directory.gid,
+        };
+        let copy_file = async |name, inode, mode| -> RequestResult<()> {
+            let mut attributes: Attributes = *sources.get(&inode).ok_or(Errno::EIO)?;
+            let acl = client.get_acl(&mut attributes, AclKind::Access).await?;
+            let original = attributes.permissions();
+            let permissions = credentials.limit_permissions(original, default_gid);
+            if !credentials.may_access(original, acl.as_ref(), Access::READ_OK) {
+                return Err(Errno::EACCES.into());
+            }
+            // The ordinary calls can keep a group that the mount does not know the caller to have.
+            let is_copyable = mode == CopyMode::Clone
+                || attributes.size_bytes <= MAX_COPIED_FILE_BYTES
+                    && (credentials.is_complete || permissions.gid == original.gid);
+            if attributes.kind != FileKind::Regular || !is_copyable {
+                return Err(Errno::EINVAL.into());
+            }
+            let read_bytes = attributes.size_bytes * u64::from(mode == CopyMode::Write);
+            let permit_count = 1 + read_bytes / BYTES_PER_PERMIT;
+            let _permits = CHANGE_PERMITS.acquire_many(permit_count as u32).await;
+            let source = CopySource {
+                attributes,
+                permissions,
+                has_trusted_xattrs,
+            };
+            let request = CloneFile {
+                parent,
+                name,
+                source,
+            };
+            Ok(client.copy_file(request, mode).await?)
+        };
         let apply_change = async |(name, change): (Bytes, EntryChange)| -> RequestResult<()> {
-            let _permit = CHANGE_PERMITS.acquire().await;
+            let permit = CHANGE_PERMITS.acquire().await;
             match change {
                 EntryChange::Remove { is_directory } => {
                     match client
@@ -136,7 +212,18 @@ impl Batches<'_> {
                         result => result?,
                     }
                 }
-                EntryChange::CreateDirectory => {
+                EntryChange::Copy {
+                    source, is_clone, ..
+                } => {
+                    drop(permit);
+                    let mode = if is_clone {
+                        CopyMode::Clone
+                    } else {
+                        CopyMode::Write
+                    };
+                    Box::pin(copy_file(name, source, mode)).await?;
+                }
+                EntryChange::CreateDirectory(shard) => {
                     let (uid, gid) = (requester.uid, requester.gid);
                     let new_inode = NewInode {
                         parent,
@@ -146,7 +233,10 @@ impl Batches<'_> {
                         uid,
                         gid,
                     };
-                    client.create_directory(new_inode).await?;
+                    match shard {
+                        Some(shard) => client.create_directory_on(new_inode, shard).await?,
+                        None => client.create_directory(new_inode).await?,
+                    };
                 }
                 EntryChange::Link(inode) => {
                     nodes.access_node(inode, |_| ()).ok_or(Errno::ENOENT)?;

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FallocateFlags, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, KernelConfig,
-    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs,
-    ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
-    XattrFlags,
+    CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, FopenFlags,
+    INodeNo, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock,
+    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
+    SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use rustix::fs::OFlags;
 use rustix::thread::CapabilitySet;
@@ -48,6 +48,7 @@ use crate::requests::early_creates::{CreationReply, EarlyCreate};
 use crate::requests::entries::NewContent;
 use crate::requests::files::{OpenRequest, get_required_access};
 use crate::requests::locks::{create_flock, create_range_lock, send_conflict, set_lock};
+use crate::requests::open_file::OpenFile;
 use crate::requests::privileges::{SETGID, SETUID, UnprivilegedCaller};
 use crate::requests::replies::{
     MIN_DIRECTORY_ENTRY_BYTES, send_attributes, send_buffers, send_cached_attributes,
@@ -127,6 +128,13 @@ macro_rules! find_file {
             None => return $reply.error(Errno::EBADF),
         }
     };
+}
+
+/// For a request that has no flag for the caller's capability.
+fn find_unprivileged_caller(request: &Request, open: &OpenFile) -> Option<UnprivilegedCaller> {
+    let is_unprivileged = open.cache.state.lock().is_privilege_removal_announced
+        || !RequestContext::from_request(request).has_global_capability(CapabilitySet::FSETID);
+    UnprivilegedCaller::from_request(request, is_unprivileged)
 }
 
 impl FuseFilesystem {
@@ -1091,10 +1099,7 @@ impl Filesystem for FuseFilesystem {
             find_file!(self, handle, reply),
             offset..offset + length_bytes,
         );
-        // This request has no flag for the caller's capability.
-        let is_unprivileged = open.cache.state.lock().is_privilege_removal_announced
-            || !RequestContext::from_request(request).has_global_capability(CapabilitySet::FSETID);
-        let caller = UnprivilegedCaller::from_request(request, is_unprivileged);
+        let caller = find_unprivileged_caller(request, &open);
         dispatch!(
             (self, request, Mutation, node, reply),
             Call::start(request, Operation::Other),
@@ -1103,6 +1108,29 @@ impl Filesystem for FuseFilesystem {
                 .allocate_range(&open, range, flags, caller)
                 .await?,
             send_empty
+        );
+    }
+
+    fn copy_file_range(
+        &self, request: &Request, _: INodeNo, source_handle: FileHandle, source_offset: u64,
+        node: INodeNo, handle: FileHandle, offset: u64, length_bytes: u64, _: CopyFileRangeFlags,
+        reply: ReplyCopyFileRange,
+    ) {
+        let input = find_file!(self, source_handle, reply);
+        let output = find_file!(self, handle, reply);
+        let caller = find_unprivileged_caller(request, &output);
+        dispatch!(
+            (self, request, Mutation, node, reply),
+            Call::start(request, Operation::Other),
+            |services| (services.writer)
+                .clone_range(
+                    (&input, source_offset),
+                    (&output, offset),
+                    length_bytes,
+                    caller
+                )
+                .await?,
+            ReplyCopyFileRange::copied
         );
     }
 

@@ -4,16 +4,16 @@ use bytes::Bytes;
 use fuser::{Errno, INodeNo, XattrFlags};
 use rustix::fs::Access;
 use rustix::thread::CapabilitySet;
-use shinglefs_protocol::InodeId;
 use shinglefs_protocol::acl::AclKind;
-use shinglefs_protocol::batch::{BATCH_XATTR, LIST_XATTR_PREFIX};
+use shinglefs_protocol::batch::{BATCH_XATTR, LIST_XATTR_PREFIX, TOKEN_XATTR};
 use shinglefs_protocol::file::{SetXattr, XattrPrecondition, is_xattr_supported};
 use shinglefs_protocol::seal::SEAL_XATTR;
+use shinglefs_protocol::{InodeId, codec};
 
 use crate::context::RequestContext;
 use crate::convert::RequestResult;
 use crate::requests::acls::Acls;
-use crate::requests::batches::Batches;
+use crate::requests::batches::{Batches, compute_token};
 use crate::requests::permissions::PermissionChecker;
 
 /// The extended attributes of one inode.
@@ -28,6 +28,7 @@ pub struct Xattrs<'a> {
 pub fn is_xattr_readable(name: &[u8]) -> bool {
     is_xattr_supported(name)
         || AclKind::from_xattr_name(name).is_some()
+        || name == TOKEN_XATTR.as_bytes()
         || name.starts_with(LIST_XATTR_PREFIX.as_bytes())
 }
 
@@ -107,6 +108,9 @@ impl<'a> Xattrs<'a> {
     pub async fn get_value(&self, name: Bytes) -> RequestResult<Bytes> {
         if let Some(kind) = AclKind::from_xattr_name(&name) {
             return Acls(self.permissions).get_value(self.node, kind).await;
+        }
+        if name == TOKEN_XATTR {
+            return Ok(codec::encode(&compute_token(self.inode, self.requester)).into());
         }
         if let Some(cookie) = name.strip_prefix(LIST_XATTR_PREFIX.as_bytes()) {
             return (Batches(self.permissions).list_page(self.requester, self.node, cookie)).await;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use shinglefs_cluster::{ClusterClient, RackRule};
+use shinglefs_protocol::clone::remove_shared_bytes;
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::loss::ColumnLoss;
@@ -110,7 +111,9 @@ impl SegmentCheck {
         self.segment_count += 1;
         self.live_bytes += current.live_bytes;
         let mut problems = Vec::new();
-        let extent_bytes: u64 = extents
+        let mut stored_extents = extents.to_vec();
+        remove_shared_bytes(&mut stored_extents, |(_, extent)| extent);
+        let extent_bytes: u64 = stored_extents
             .iter()
             .map(|(_, extent)| u64::from(extent.length_bytes))
             .sum();

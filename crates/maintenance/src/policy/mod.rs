@@ -4,6 +4,7 @@ pub mod cleaning;
 pub(crate) mod layout;
 mod overhead;
 pub(crate) mod rebalance;
+pub(crate) mod relocations;
 pub mod repair;
 pub mod survey;
 #[cfg(test)]

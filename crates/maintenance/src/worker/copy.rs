@@ -5,19 +5,21 @@
 //!   source. So a crash at any step, or a concurrent overwrite, loses nothing.
 //! - A copy reserves its whole destination first, and commits only at its end. So a copy that fails
 //!   leaves no live byte that would keep the reserve in use (I13).
+//! - A stored byte is copied once, and all extents that refer to it move to that copy.
 //! - Stripes have the destination's width. Otherwise their padding would make the copy a victim, and
 //!   exceed its reservation. Where destinations may differ in width, the writer cuts the stripes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_erasure::{BlockAddress, extract_payload};
+use shinglefs_protocol::clone::remove_shared_bytes;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost, RecordLostBlocks};
-use shinglefs_protocol::maintenance::{ExtentMove, LiveExtent, RelocateExtents};
+use shinglefs_protocol::maintenance::LiveExtent;
 use shinglefs_protocol::segment::{Extent, OLDEST_GENERATION, SegmentLayout, Stream};
 use shinglefs_protocol::worker::{CleanSegment, DefragmentFile};
 use shinglefs_protocol::{
@@ -27,12 +29,14 @@ use shinglefs_protocol::{
 use shinglefs_segment::{SegmentWriter, WrittenPiece};
 
 use super::destination::reserve_destination;
+use super::moves::Destinations;
 use super::{STEP_TIMEOUT, Worker};
 use crate::policy::cleaning::compute_worker_copy_count;
 use crate::policy::layout::{
     ColumnRun, Fragment, Piece, StripePacker, plan_reads, select_short_extents,
     take_long_lived_extents,
 };
+use crate::policy::relocations::AddressMap;
 use crate::query::{find_segment, list_live_extents, query_shard, run_with_timeout};
 
 /// Bytes in memory per byte of a window: its payload, the blocks being read, and the previous window,
@@ -40,8 +44,6 @@ use crate::query::{find_segment, list_live_extents, query_shard, run_with_timeou
 const MEMORY_FACTOR: usize = 3;
 /// A victim with more extents takes several tasks.
 const MAX_TASK_EXTENT_COUNT: usize = 1 << 19;
-/// A shard serves nothing while it applies a commit. This many moves take about 2 ms.
-const MAX_COMMIT_MOVE_COUNT: usize = 512;
 const READ_CONCURRENCY: usize = 8;
 const WRITE_CONCURRENCY: usize = 4;
 
@@ -49,6 +51,8 @@ struct Copy<'a> {
     worker: &'a Worker,
     writer: SegmentWriter,
     layouts: BTreeMap<SegmentId, SegmentLayout>,
+    /// The known extents that may refer to the copied bytes.
+    references: &'a [(InodeId, Extent)],
     shard: ShardId,
     generation: u8,
     class: IoClass,
@@ -65,16 +69,28 @@ impl Worker {
             list_live_extents(&self.cluster, layout.id, MAX_TASK_EXTENT_COUNT).await?;
         let is_complete = extents.len() < MAX_TASK_EXTENT_COUNT;
         self.check_absent_columns(&layout, &extents)?;
-        // Each window is then one contiguous range of every column.
-        extents.sort_by_key(|live| (live.extent.stripe.first_block, live.extent.stripe_offset));
+        let references = Vec::from_iter(extents.iter().map(|live| (live.inode, live.extent)));
+        // The sort also makes each window one contiguous range of every column.
+        remove_shared_bytes(&mut extents, |live| &mut live.extent);
+        let mut long_lived = Vec::new();
         // A second destination must not take the last of the cleaner's reserve.
         if generation < OLDEST_GENERATION && !self.cluster.get_usage().is_reserve_low {
             let cell_bytes = self.cluster.get_map().parameters.max_cell_payload_bytes();
-            let long_lived = take_long_lived_extents(&mut extents, cell_bytes);
-            self.copy_victim_extents(&layout, &long_lived, OLDEST_GENERATION, class)
-                .await?;
+            long_lived = take_long_lived_extents(&mut extents, cell_bytes);
         }
-        self.copy_victim_extents(&layout, &extents, generation, class)
+        let mut destinations = Destinations::default();
+        for (extents, generation) in [(long_lived, OLDEST_GENERATION), (extents, generation)] {
+            let extents = Vec::from_iter(extents.iter().map(|live| (live.inode, live.extent)));
+            let copy = self.create_copy(
+                layout.id.shard(),
+                vec![layout.clone()],
+                &references,
+                generation,
+                class,
+            );
+            copy.copy_extents(&extents, &mut destinations).await?;
+        }
+        self.move_remaining_extents(layout.id, &destinations)
             .await?;
         match find_segment(&self.cluster, layout.id).await? {
             Some(segment) if is_complete && !segment.is_retained() => Err(Error::Unavailable {
@@ -118,19 +134,6 @@ impl Worker {
         }
     }
 
-    async fn copy_victim_extents(
-        &self,
-        victim: &SegmentLayout,
-        extents: &[LiveExtent],
-        generation: u8,
-        class: IoClass,
-    ) -> Result<()> {
-        let extents = Vec::from_iter(extents.iter().map(|live| (live.inode, live.extent)));
-        let layouts = vec![victim.clone()];
-        self.copy_extents(victim.id.shard(), extents, layouts, generation, class)
-            .await
-    }
-
     pub async fn defragment_file(&self, DefragmentFile { inode }: DefragmentFile) -> Result<()> {
         let min_bytes = self.cluster.get_map().parameters.max_cell_payload_bytes() / 2;
         let mut offset = 0;
@@ -138,42 +141,61 @@ impl Worker {
             let mut page = query_shard(&self.cluster, GetExtents { inode, offset }).await?;
             page.extents.retain(|extent| !extent.is_lost());
             let extents = select_short_extents(&page.extents, min_bytes);
-            let extents = extents.into_iter().map(|extent| (inode, extent)).collect();
-            self.copy_extents(inode.shard(), extents, page.layouts, 0, IoClass::Clean)
+            let extents = Vec::from_iter(extents.into_iter().map(|extent| (inode, extent)));
+            let copy = self.create_copy(inode.shard(), page.layouts, &extents, 0, IoClass::Clean);
+            copy.copy_extents(&extents, &mut Destinations::default())
                 .await?;
             offset = page.end_offset;
         }
         Ok(())
     }
 
-    async fn copy_extents(
-        &self,
+    fn create_copy<'a>(
+        &'a self,
         shard: ShardId,
-        extents: Vec<(InodeId, Extent)>,
         layouts: Vec<SegmentLayout>,
+        references: &'a [(InodeId, Extent)],
         generation: u8,
         class: IoClass,
-    ) -> Result<()> {
-        if extents.is_empty() {
-            return Ok(());
-        }
-        let copy = Copy {
+    ) -> Copy<'a> {
+        Copy {
             worker: self,
             writer: SegmentWriter::with_reader(&self.reader, self.sessions.clone()),
             layouts: layouts
                 .into_iter()
                 .map(|layout| (layout.id, layout))
                 .collect(),
+            references,
             shard,
             generation,
             class,
-        };
-        copy.copy_windows(&extents).await
+        }
     }
 }
 
 impl Copy<'_> {
-    async fn copy_windows(&self, mut extents: &[(InodeId, Extent)]) -> Result<()> {
+    /// Adds the copies of `extents` to `destinations`, and moves the references to them.
+    async fn copy_extents(
+        &self,
+        extents: &[(InodeId, Extent)],
+        destinations: &mut Destinations,
+    ) -> Result<()> {
+        if !extents.is_empty() {
+            let written = Destinations::from_pieces(&self.copy_windows(extents).await?);
+            (self
+                .worker
+                .commit_moves(self.shard, self.references, &written))
+            .await?;
+            tracing::trace!(shard = %self.shard, "copy committed");
+            destinations.append_map(written);
+        }
+        Ok(())
+    }
+
+    async fn copy_windows(
+        &self,
+        mut extents: &[(InodeId, Extent)],
+    ) -> Result<Vec<(Fragment, WrittenPiece)>> {
         let parameters = self.worker.cluster.get_map().parameters;
         let window_bytes = self.worker.compute_window_bytes();
         let total_bytes: usize = extents
@@ -223,10 +245,7 @@ impl Copy<'_> {
             tracing::trace!(shard = %self.shard, "copy window written");
             written.extend(pieces);
         }
-        drop(reservation);
-        self.commit_moves(&written).await?;
-        tracing::trace!(shard = %self.shard, "copy committed");
-        Ok(())
+        Ok(written)
     }
 
     /// Removes about `window_bytes` from the front of `extents`, and returns their data in file order.
@@ -282,6 +301,13 @@ impl Copy<'_> {
                 let reason = format!("the layout of {segment} has changed");
                 return Err(Error::Unavailable { reason });
             }
+            let mut lost_ranges = AddressMap::default();
+            for (_, extent) in extents {
+                lost_ranges.insert_extent(extent, ());
+            }
+            let extents = Vec::from_iter(self.references.iter().flat_map(|&(inode, extent)| {
+                (lost_ranges.list_overlaps(extent)).map(move |(part, ..)| (inode, part))
+            }));
             let shard = self.shard;
             query_shard(&self.worker.cluster, MarkExtentsLost { shard, extents }).await?;
         } else if !extents.is_empty() {
@@ -329,45 +355,6 @@ impl Copy<'_> {
         Ok(pairs
             .filter_map(|(source, piece)| Some((source?, piece)))
             .collect())
-    }
-
-    async fn commit_moves(&self, written: &[(Fragment, WrittenPiece)]) -> Result<()> {
-        let moves = written
-            .iter()
-            .flat_map(|(Fragment { inode, extent }, piece)| {
-                let destinations = piece.to_extents(extent.file_offset).into_iter();
-                destinations
-                    .zip(piece.list_leases())
-                    .map(|(destination, lease)| {
-                        let source =
-                            extent.clip_to_range(destination.file_offset..destination.end_offset());
-                        let source = source.expect("a piece is as long as its source");
-                        (
-                            ExtentMove {
-                                inode: *inode,
-                                source,
-                                destination,
-                            },
-                            lease,
-                        )
-                    })
-            });
-        let moves: Vec<_> = moves.collect();
-        for batch in moves.chunks(MAX_COMMIT_MOVE_COUNT) {
-            let (moves, leases): (_, BTreeSet<_>) = batch.iter().cloned().unzip();
-            let request = RelocateExtents {
-                shard: self.shard,
-                leases: leases.into_iter().collect(),
-                moves,
-            };
-            run_with_timeout(
-                STEP_TIMEOUT,
-                "a relocation",
-                self.worker.sessions.mutate(request),
-            )
-            .await?;
-        }
-        Ok(())
     }
 }
 

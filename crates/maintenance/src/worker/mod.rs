@@ -6,6 +6,7 @@
 mod budget;
 mod copy;
 mod destination;
+mod moves;
 mod rebuild;
 mod salvage;
 

@@ -93,7 +93,7 @@ impl ShardLeader {
 
     /// Commits one batch, and returns whether more remains. The commit also settles earlier proposals.
     async fn collect_garbage(&self) -> Result<bool> {
-        let orphans = self.group.read(|state| state.orphans().clone());
+        let orphans = self.group.read(ShardState::list_deletable_orphans);
         let horizon_ns = self.compute_trash_horizon();
         let (garbage, indeterminate_count, is_in_doubt) = {
             let soft = &mut *self.soft_state.lock();

@@ -38,6 +38,7 @@ const MAX_ATTEMPT_BACKOFF: Duration = Duration::from_secs(3);
 fn get_entry_key(operation: &Operation) -> (InodeId, Bytes) {
     match operation {
         Operation::Create(request) => (request.parent, request.name.clone()),
+        Operation::Clone(request) => (request.parent, request.name.clone()),
         Operation::Link(request) => (request.parent, request.name.clone()),
         Operation::Remove(request) => (request.parent, request.name.clone()),
         Operation::Restore(request) => (request.parent, request.name.clone()),

@@ -355,11 +355,19 @@ impl ShardLeader {
     }
 
     /// Commits and applies `action`. Only a `NotLeader` error leaves it in doubt.
-    async fn propose(&self, action: Action) -> Result<Result<Applied, Refusal>> {
-        let mut _waiter = None;
+    async fn propose(&self, mut action: Action) -> Result<Result<Applied, Refusal>> {
+        let (mut _waiter, mut _hold) = (None, None);
         if !matches!(action, Action::Mutate(_, Change::CommitWrites(_)))
             && (self.group).read(|state| !state.quota_table().quotas.is_empty())
         {
+            if let Some((account, bytes)) =
+                self.group.read(|state| state.find_clone_charge(&action))
+            {
+                match (Box::pin(self.hold_quota(account, bytes)).await, &mut action) {
+                    (Err(error), Action::Mutate(_, change)) => *change = Change::Fail(error),
+                    (result, _) => _hold = Some(result?),
+                }
+            }
             match self.commit_command(action.clone(), true).await? {
                 Err(Refusal::UnconfirmedUsage) => Box::pin(self.confirm_usage()).await?,
                 Err(Refusal::NoAllotment(account)) => {

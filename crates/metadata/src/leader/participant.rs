@@ -8,8 +8,8 @@ use shinglefs_protocol::{InodeId, Result};
 use super::ShardLeader;
 use crate::state::{Action, Applied, Refusal, ShardState};
 use crate::transaction::{
-    FindAncestor, FinishTransaction, GetDecision, PrepareTransaction, ReadEntry, Step,
-    TransactionId, Vote,
+    FindAncestor, FinishTransaction, GetDecision, PrepareTransaction, ReadEntry, TransactionId,
+    Vote,
 };
 
 /// Bounds the work of one `FindAncestor`.
@@ -42,7 +42,7 @@ impl ShardLeader {
             Err(Refusal::Failed(error)) => return Err(error),
             Err(_) => return Ok(None),
         }
-        if (request.steps.iter()).any(|step| matches!(step, Step::CreateInode(_))) {
+        if (request.steps.iter()).any(|step| step.find_new_inode().is_some()) {
             self.check_quotas_known()?;
         }
         let transaction = request.transaction;

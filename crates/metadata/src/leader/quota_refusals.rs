@@ -196,7 +196,15 @@ impl ShardLeader {
             let headroom = self.get_quota_table().find_headroom(*key);
             headroom.is_some_and(|headroom| headroom.inode_count == 0)
         };
-        match timeout(CONFIRMATION_TIMEOUT, self.wait_for_releases(has_no_inodes)).await {
+        self.confirm_usage_of(has_no_inodes).await
+    }
+
+    /// Precedes a refusal by one of the quotas that `may_refuse`.
+    pub(super) async fn confirm_usage_of(
+        &self,
+        may_refuse: impl Fn(&QuotaKey) -> bool,
+    ) -> Result<()> {
+        match timeout(CONFIRMATION_TIMEOUT, self.wait_for_releases(may_refuse)).await {
             Ok(Ok(())) => Ok(()),
             _ => Err(Error::QuotaUnconfirmed),
         }

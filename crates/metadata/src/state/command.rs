@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shinglefs_protocol::clone::{CloneFile, CloneRange};
 use shinglefs_protocol::credit::Account;
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::{
@@ -140,6 +141,7 @@ pub enum Change {
     /// Records a failure that the leader found, so that a duplicate cannot succeed later.
     Fail(Error),
     ChangeSeals(ChangeSeals),
+    CloneRange(CloneRange),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -149,6 +151,7 @@ pub enum Operation {
     Remove(RemoveEntry),
     Rename(RenameEntry),
     Restore(RestoreEntry),
+    Clone(CloneFile),
 }
 
 /// A namespace operation with all that the leader contributes to it.

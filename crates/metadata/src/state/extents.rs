@@ -254,14 +254,16 @@ impl ShardState {
             *segment_bytes.entry(extent.stripe.segment).or_default() +=
                 i64::from(extent.length_bytes);
         }
-        // The segments with lost bytes remain, because their counts depend on each extent's position.
+        // The segments with lost or shared bytes remain, because their counts depend on each extent's position.
         segment_bytes.retain(|&segment, bytes| {
             (self.segment_index).remove_range((segment, inode, start)..(segment, inode, end));
-            let is_intact = (self.segments.get(&segment)).is_some_and(|found| found.loss.is_none());
-            if is_intact {
+            let is_uniform = (self.segments.get(&segment))
+                .is_some_and(|found| found.loss.is_none())
+                && !self.shared_ranges.has_segment(segment);
+            if is_uniform {
                 self.adjust_live_bytes(segment, -*bytes);
             }
-            !is_intact
+            !is_uniform
         });
         for extent in extents {
             if segment_bytes.contains_key(&extent.stripe.segment) {
@@ -383,10 +385,13 @@ impl ShardState {
                 let range = overlap.file_offset..overlap.end_offset();
                 let is_unchanged = source.clip_to_range(range.clone())? == overlap;
                 let copy = destination.clip_to_range(range).filter(|_| is_unchanged)?;
-                Some((copy, self.get_origin(inode, &current)))
+                Some((overlap, copy, self.get_origin(inode, &current)))
             })
             .collect();
-        for (copy, origin) in copies {
+        for (original, copy, origin) in copies {
+            if self.shared_ranges.count_bytes(&original, 0) > 0 {
+                self.shared_ranges.start_counts(&copy, 0);
+            }
             self.map_extent_with_origin(inode, copy, origin);
             remapped_bytes += u64::from(copy.length_bytes);
         }

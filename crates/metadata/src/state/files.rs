@@ -26,7 +26,7 @@ pub const MODE_MASK: u16 = 0o7777;
 /// The estimated memory of one extended attribute, without its name and value.
 const XATTR_OVERHEAD_BYTES: usize = 128;
 
-fn get_range_end(offset: u64, length_bytes: u64) -> Result<u64, FileError> {
+pub(super) fn get_range_end(offset: u64, length_bytes: u64) -> Result<u64, FileError> {
     offset
         .checked_add(length_bytes)
         .filter(|end| *end <= MAX_FILE_SIZE_BYTES)
@@ -403,8 +403,9 @@ impl ShardState {
             destination,
         } in &request.moves
         {
+            self.counters.cleaner_bytes_written += u64::from(destination.length_bytes)
+                - self.shared_ranges.count_bytes(destination, 0);
             remapped_bytes += self.remap_extent(*inode, source, destination);
-            self.counters.cleaner_bytes_written += u64::from(destination.length_bytes);
         }
         self.commit_stripes(destinations);
         Ok(remapped_bytes)

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::file::{FileKind, MAX_LINK_COUNT, Timestamp};
 use shinglefs_protocol::{Error, FileError, InodeId};
@@ -36,7 +37,9 @@ impl Intent {
             | Step::RequireNonEmpty(inode)
             | Step::DropLink { inode, .. }
             | Step::MoveInode { inode, .. } => *inode,
-            Step::CreateInode(template) => InodeId::new(template.shard, self.vote.intent_sequence),
+            Step::CreateInode(template) | Step::CloneInode(template, _) => {
+                InodeId::new(template.shard, self.vote.intent_sequence)
+            }
             Step::LockTopology(_) => TOPOLOGY_KEY,
         }
     }
@@ -148,6 +151,7 @@ impl ShardState {
                 }
             }
             Step::CreateInode(_) | Step::TrashEntry { .. } => {}
+            Step::CloneInode(_, source) => self.check_clone_source(source)?,
             Step::RestoreLink { inode, .. } => {
                 self.check_unblocked(ReadScope::Inode(*inode))?;
                 let link_count = self.get_restorable_attributes(*inode)?.link_count;
@@ -252,6 +256,9 @@ impl ShardState {
                 Step::CreateInode(template) => {
                     self.create_inode(InodeId::new(self.shard, new_inode_sequence), template);
                 }
+                Step::CloneInode(..) => {
+                    self.add_link(InodeId::new(self.shard, new_inode_sequence), time);
+                }
                 Step::AddLink(inode) => self.add_link(*inode, time),
                 Step::RestoreLink { inode, tree } => {
                     self.revive_inode(*inode);
@@ -339,6 +346,15 @@ impl ShardState {
         self.intents.insert(transaction, intent);
     }
 
+    /// Omits the orphans that an intent may link.
+    pub fn list_deletable_orphans(&self) -> OrdSet<InodeId> {
+        let mut orphans = self.orphans.clone();
+        for (inode, _) in &self.intent_index {
+            orphans.remove(inode);
+        }
+        orphans
+    }
+
     pub fn find_vote(&self, transaction: TransactionId) -> Option<Vote> {
         Some(self.intents.get(&transaction)?.vote.clone())
     }
@@ -379,7 +395,7 @@ impl ShardState {
         }
         for step in &request.steps {
             match step {
-                Step::CreateInode(_) => {
+                Step::CreateInode(_) | Step::CloneInode(..) => {
                     check_condition(!context.is_at_memory_cap, FileError::NoSpace)?
                 }
                 Step::SetEntry {
@@ -408,6 +424,7 @@ impl ShardState {
         }
         self.reset_restored_trees(&request.steps);
         self.counters.last_sequence += 1;
+        self.create_clones(&request.steps);
         let intent = Intent {
             steps: request.steps,
             vote: vote.clone(),

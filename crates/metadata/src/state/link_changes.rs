@@ -50,7 +50,7 @@ impl ShardState {
                 Operation::Link(_) | Operation::Restore(_) => inode.shard(),
                 // An exchange moves the target's file to this shard.
                 Operation::Rename(request) => request.target_parent.shard(),
-                Operation::Create(_) | Operation::Remove(_) => return,
+                Operation::Create(_) | Operation::Clone(_) | Operation::Remove(_) => return,
             };
             self.record_link_change(change.transaction, inode, peer, time);
         }

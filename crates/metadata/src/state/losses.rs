@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use shinglefs_protocol::SegmentId;
+use shinglefs_protocol::clone::remove_shared_bytes;
 use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost, RecordLostBlocks};
 use shinglefs_protocol::segment::{Extent, Segment};
 
@@ -17,8 +18,18 @@ fn count_lost_bytes(segment: &Segment, extent: Extent) -> u64 {
 }
 
 impl ShardState {
+    /// Counts a reference to the bytes of `extent` if `sign` is 1, or its end if -1.
+    pub(super) fn account_extent(&mut self, extent: Extent, sign: i32) {
+        if !self.shared_ranges.has_segment(extent.stripe.segment) {
+            return self.account_bytes(extent, sign.into());
+        }
+        for part in self.shared_ranges.change_references(&extent, sign) {
+            self.account_bytes(part, sign.into());
+        }
+    }
+
     /// Adds the bytes of `extent` to the live and lost bytes if `sign` is 1, or subtracts them if -1.
-    pub(super) fn account_extent(&mut self, extent: Extent, sign: i64) {
+    fn account_bytes(&mut self, extent: Extent, sign: i64) {
         let (id, mut change_bytes) = (extent.stripe.segment, sign * i64::from(extent.length_bytes));
         if !extent.is_lost() {
             self.adjust_live_bytes(id, change_bytes);
@@ -42,8 +53,12 @@ impl ShardState {
         loss.columns.retain(|_, loss| !loss.blocks.is_empty());
         if !loss.columns.is_empty() {
             segment.loss = Some(loss);
-            let extents = self.list_segment_extents(id, None);
-            let lost_bytes = (extents.map(|(_, extent)| count_lost_bytes(&segment, extent))).sum();
+            let mut extents = Vec::from_iter(self.list_segment_extents(id, None));
+            if self.shared_ranges.has_segment(id) {
+                remove_shared_bytes(&mut extents, |(_, extent)| extent);
+            }
+            let lengths = (extents.iter()).map(|(_, extent)| count_lost_bytes(&segment, *extent));
+            let lost_bytes = lengths.sum();
             segment.loss.get_or_insert_default().live_bytes = lost_bytes;
             self.counters.lost_bytes += lost_bytes;
         }

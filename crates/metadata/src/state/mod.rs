@@ -7,6 +7,7 @@
 //! - An inode with no link is in `orphans` until the leader finds that no session has it open.
 
 mod acls;
+mod clones;
 mod command;
 mod drive_index;
 mod entries;
@@ -38,6 +39,7 @@ mod seals;
 mod segments;
 mod session_replacement;
 mod sessions;
+mod shared_ranges;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -150,6 +152,7 @@ pub struct ShardState {
     /// The ranges whose extents are dead, but too many for one command to remove.
     discarded_ranges: InodeRanges,
     reservations: reservations::Reservations,
+    shared_ranges: shared_ranges::SharedRanges,
     directories: OrdMap<InodeId, Arc<Directory>>,
     symlinks: OrdMap<InodeId, Bytes>,
     xattrs: OrdMap<InodeId, Arc<Vec<(Bytes, Bytes)>>>,
@@ -243,6 +246,7 @@ impl ShardState {
             + (self.inode_trees.len() + self.seals.len()) as u64 * TREE_ROW_BYTES
             + row_count as u64 * TABLE_ROW_BYTES
             + self.segments.len() as u64 * SEGMENT_ROW_BYTES
+            + self.shared_ranges.estimate_memory_bytes()
             + self.variable_bytes
             + response_bytes
     }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use shinglefs_protocol::clone::CloneFile;
 use shinglefs_protocol::file::{
     CreateInode, CreateLink, CreatedEntry, EntryTarget, FileKind, MAX_SYMLINK_BYTES, RemoveEntry,
     RenameEntry, RenameMode,
@@ -120,6 +121,7 @@ impl ShardState {
     pub fn plan_operation(&self, change: &NamespaceChange) -> Result<Plan, Refusal> {
         let steps = match &change.operation {
             Operation::Create(request) => self.plan_create(change, request)?,
+            Operation::Clone(request) => self.plan_clone(change, request)?,
             Operation::Link(request) => self.plan_link(change, request)?,
             Operation::Remove(request) => self.plan_remove(change, request)?,
             Operation::Restore(request) => self.plan_restore(request)?,
@@ -220,6 +222,24 @@ impl ShardState {
         Ok(vec![
             create_entry_step(request.parent, &request.name, None, Some(target)),
             Step::CreateInode(template),
+        ])
+    }
+
+    fn plan_clone(
+        &self,
+        change: &NamespaceChange,
+        request: &CloneFile,
+    ) -> Result<Vec<Step>, Refusal> {
+        let existing = self.read_entry(request.parent, &request.name)?;
+        check_condition(existing.is_none(), FileError::AlreadyExists)?;
+        let target = EntryTarget {
+            inode: find_remote_inode(change)
+                .unwrap_or(InodeId::new(self.shard, self.counters.last_sequence + 1)),
+            kind: FileKind::Regular,
+        };
+        Ok(vec![
+            create_entry_step(request.parent, &request.name, None, Some(target)),
+            self.plan_cloned_inode(change, request),
         ])
     }
 
@@ -366,10 +386,13 @@ impl ShardState {
         let plan = self.plan_operation(change)?;
         let is_full = match change.operation {
             // Only the entry is on this shard.
-            Operation::Create(_) if !plan.prepared_steps.is_empty() => context.is_memory_exhausted,
-            Operation::Create(_) | Operation::Link(_) | Operation::Restore(_) => {
-                context.is_at_memory_cap
+            Operation::Create(_) | Operation::Clone(_) if !plan.prepared_steps.is_empty() => {
+                context.is_memory_exhausted
             }
+            Operation::Create(_)
+            | Operation::Clone(_)
+            | Operation::Link(_)
+            | Operation::Restore(_) => context.is_at_memory_cap,
             Operation::Rename(ref request) => {
                 self.rules_version >= RulesVersion::V3
                     && context.is_memory_exhausted
@@ -396,10 +419,11 @@ impl ShardState {
         self.check_tree_boundary(change, &plan)?;
         self.check_inode_quotas(context, &plan.local_steps)?;
         if change.reserved_inode.is_none()
-            && (plan.local_steps.iter()).any(|step| matches!(step, Step::CreateInode(_)))
+            && (plan.local_steps.iter()).any(|step| step.find_new_inode().is_some())
         {
             self.counters.last_sequence += 1;
         }
+        self.create_clones(&plan.local_steps);
         self.reset_restored_trees(&plan.local_steps);
         let sequence =
             (change.reserved_inode).map_or(self.counters.last_sequence, InodeId::sequence);
@@ -441,6 +465,7 @@ impl ShardState {
                 }
                 RequestResult::new(&self.get_attributes(request.parent)?)
             }
+            Operation::Clone(request) => RequestResult::new(&self.get_attributes(request.parent)?),
             Operation::Restore(request) => {
                 self.trash.remove_entry(request.parent, request.time_ns);
                 RequestResult::new(&())

@@ -130,6 +130,7 @@ impl ShardState {
     }
 
     /// Lists linked files with many small extents, starting after `cursor` and wrapping around.
+    /// It omits those with shared bytes, whose rewrite would take more space.
     pub fn list_fragmented_inodes(&self, cursor: InodeId) -> Vec<InodeId> {
         let column_bytes = u64::from(self.counters.column_block_count) * BLOCK_PAYLOAD_BYTES as u64;
         let fragment_bytes = column_bytes / FRAGMENT_COLUMN_DIVISOR;
@@ -143,7 +144,7 @@ impl ShardState {
                 self.get_inode(*inode).is_ok_and(|file| {
                     file.link_count > 0
                         && file.allocated_bytes / u64::from(file.extent_count) < fragment_bytes
-                })
+                }) && !self.has_shared_bytes(*inode)
             })
             .take(MAX_FRAGMENTED_INODE_COUNT)
             .collect()

@@ -217,7 +217,9 @@ impl ShardState {
     ) -> Result<(), Refusal> {
         for step in steps {
             let (uid, tree, usage) = match step {
-                Step::CreateInode(new) => (new.uid, new.tree, Amount::for_inode(0)),
+                Step::CreateInode(new) | Step::CloneInode(new, _) => {
+                    (new.uid, new.tree, Amount::for_inode(0))
+                }
                 Step::AddLink(inode) if self.rules_version >= RulesVersion::V3 => {
                     let file = self.get_inode(*inode)?;
                     (file.uid, self.get_tree(*inode), file.get_uncharged_usage())

@@ -152,6 +152,7 @@ impl ShardState {
                 }
                 self.open_segments.remove(&id);
                 self.segments.remove(&id);
+                self.shared_ranges.remove_segment(id);
             }
         }
     }

@@ -180,6 +180,9 @@ impl ShardState {
             Change::ChangeRange(request) => {
                 RequestResult::new(&self.change_range(context, &request)?)
             }
+            Change::CloneRange(request) => {
+                RequestResult::new(&self.clone_range(context, &request)?)
+            }
             Change::CommitWrites(request) => {
                 if context.is_usage_unconfirmed && self.may_exceed_quota(&request.updates) {
                     return Err(Refusal::UnconfirmedUsage);

@@ -33,6 +33,7 @@ use super::recent_changes::{ChangeKey, RecentChange};
 use super::removed_ranges::{RemovalKey, RemovedRange};
 use super::seals::SealKey;
 use super::sessions::Session;
+use super::shared_ranges::SharedRow;
 use super::trash_tables::TrashRecord;
 use super::{Command, Counters, RequestResult, RulesVersion, ShardState, ZoneTask};
 use crate::transaction::TransactionId;
@@ -85,6 +86,7 @@ enum Record {
     LeaseHolder(HolderKey),
     ExpiredHolder((HolderKey, ExpiredHolder)),
     Seals(Page<SealKey, ()>),
+    SharedRange(SharedRow),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -196,6 +198,7 @@ impl ShardState {
                     .filter(|page| !page.items.is_empty())
                     .map(Record::Seals),
             )
+            .chain(self.shared_ranges.into_rows().map(Record::SharedRange))
             .chain(self.peak_memory_bytes.map(Record::PeakMemory))
             .chain(self.loss_time_ns.map(Record::LossTime))
     }
@@ -296,6 +299,7 @@ impl ShardState {
             Record::OtherTrees((id, trees)) => _ = self.other_trees.insert(id, trees),
             Record::LeaseHolder(key) => _ = self.lease_holders.live.insert(key),
             Record::ExpiredHolder((key, row)) => _ = self.lease_holders.expired.insert(key, row),
+            Record::SharedRange(row) => self.shared_ranges.restore_row(row),
             Record::ActiveRules(version) => self.rules_version = self.activate_rules(version),
             Record::PeakMemory(bytes) => self.peak_memory_bytes = Some(bytes),
             Record::LossTime(time_ns) => _ = self.loss_time_ns.get_or_insert(time_ns),
@@ -311,6 +315,7 @@ impl ShardState {
 
 #[cfg(test)]
 mod tests {
+    use shinglefs_protocol::clone::{CloneFile, CloneRange};
     use shinglefs_protocol::file::*;
     use shinglefs_protocol::maintenance::RelocateExtents;
     use shinglefs_protocol::session::Mutation;
@@ -329,6 +334,8 @@ mod tests {
             .add_root::<<RenameEntry as Mutation>::Response>("result of RenameEntry")
             .add_root::<<SetAttributes as Mutation>::Response>("result of SetAttributes")
             .add_root::<<ChangeRange as Mutation>::Response>("result of ChangeRange")
+            .add_root::<<CloneFile as Mutation>::Response>("result of CloneFile")
+            .add_root::<<CloneRange as Mutation>::Response>("result of CloneRange")
             .add_root::<<CommitWrites as Mutation>::Response>("result of CommitWrites")
             .add_root::<<SetXattr as Mutation>::Response>("result of SetXattr")
             .add_root::<<SetLock as Mutation>::Response>("result of SetLock")

@@ -8,7 +8,7 @@ use shinglefs_client::Client;
 use tokio::time::sleep;
 
 use super::{Application, Model};
-use crate::files::{generate_content, read_file, remove_path, write_file};
+use crate::files::{clone_file, generate_content, read_file, remove_path, write_file};
 
 const FILL_PERCENTAGE: u64 = 85;
 /// If lost or drained nodes raise the fill above this, and writes have failed with `NoSpace` for
@@ -45,29 +45,38 @@ impl Model {
                 overflow_time_ms.get_or_insert(start_ms);
             }
             capacity_bytes = usage.capacity_bytes.max(capacity_bytes);
-            let result =
-                if usage.live_bytes * 100 <= capacity_bytes * FILL_PERCENTAGE && !meets_reserve {
-                    let path = application.generate_path("ballast");
-                    let length_bytes = application.generate_length(16 * zone_size_bytes);
-                    let content = generate_content(application.generate_id(), length_bytes);
-                    let result = write_file(&client, &path, &content).await;
-                    match result {
-                        Ok(()) => files.push((path, content)),
-                        Err(_) => drop(remove_path(&client, &path, false).await),
+            let result = if usage.live_bytes * 100 <= capacity_bytes * FILL_PERCENTAGE
+                && !meets_reserve
+            {
+                let path = application.generate_path("ballast");
+                let length_bytes = application.generate_length(16 * zone_size_bytes);
+                let content = generate_content(application.generate_id(), length_bytes);
+                let result = write_file(&client, &path, &content).await;
+                match result {
+                    Ok(()) => files.push((path, content)),
+                    Err(_) => drop(remove_path(&client, &path, false).await),
+                }
+                result
+            } else {
+                self.conditions.lock().has_full_ballast = true;
+                sleep(application.generate_delay(1000)).await;
+                if files.is_empty() {
+                    continue;
+                }
+                let index = application.generator.random_range(0..files.len());
+                let (path, content) = files.swap_remove(index);
+                // Some files get two successors, which must take the space of one.
+                for _ in 0..2 * usize::from(application.generator.random_bool(0.2)) {
+                    let new_path = application.generate_path("ballast");
+                    match clone_file(&client, &path, &new_path).await {
+                        Ok(()) => files.push((new_path, content.clone())),
+                        Err(error) => application.check_error("a clone", start_ms, &error).await,
                     }
-                    result
-                } else {
-                    self.conditions.lock().has_full_ballast = true;
-                    sleep(application.generate_delay(1000)).await;
-                    if files.is_empty() {
-                        continue;
-                    }
-                    let index = application.generator.random_range(0..files.len());
-                    let (path, content) = files.swap_remove(index);
-                    let result = (read_file(&client, &path).await)
-                        .map(|actual| assert!(actual == content, "P5: {path:?} has wrong bytes"));
-                    remove_path(&client, &path, false).await.and(result)
-                };
+                }
+                let result = (read_file(&client, &path).await)
+                    .map(|actual| assert!(actual == content, "P5: {path:?} has wrong bytes"));
+                remove_path(&client, &path, false).await.and(result)
+            };
             if let Err(error) = result {
                 application
                     .check_error("the ballast", start_ms, &error)

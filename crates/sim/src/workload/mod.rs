@@ -15,6 +15,7 @@ mod name_race;
 mod namespace;
 pub mod probe;
 pub mod tenant;
+mod versions;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +48,7 @@ pub enum WorkloadKind {
     MappedFile,
     CachedReads,
     Probe,
+    Versions,
 }
 
 impl WorkloadKind {
@@ -259,6 +261,7 @@ impl Application {
                     Some(WorkloadKind::MappedFile) => self.run_mapped_file().await,
                     Some(WorkloadKind::CachedReads) => self.run_cached_reads().await,
                     Some(WorkloadKind::Probe) => self.run_probe().await,
+                    Some(WorkloadKind::Versions) => self.run_versions().await,
                     None => self.run_fill().await,
                 }
             };

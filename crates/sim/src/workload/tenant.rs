@@ -12,9 +12,10 @@ use shinglefs_protocol::quota::{Amount, ChangeQuota, QuotaChange, QuotaSubject};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use tokio::time::sleep;
 
-use super::{Application, Model, create_directory, remove_tree};
+use super::{Application, Model, WorkloadKind, create_directory, remove_tree};
 use crate::files::{
-    Path, create_path, describe_inode, generate_content, read_file, remove_path, write_file,
+    Path, clone_file, create_path, describe_inode, generate_content, read_file, remove_path,
+    write_file,
 };
 
 /// Returns the usage of the tree.
@@ -112,8 +113,17 @@ impl Application {
         );
         for index in 0..4 {
             let path = create_path(directories[index % 3], index);
-            let content = generate_content(self.generate_id(), self.generate_length(32 << 10));
-            write_file(&client, &path, &content).await?;
+            let content = if index == 3
+                && (self.model.profile.workloads).contains(&WorkloadKind::Versions)
+            {
+                let (source, content): &(Path, Vec<u8>) = &files[0];
+                clone_file(&client, source, &path).await?;
+                content.clone()
+            } else {
+                let content = generate_content(self.generate_id(), self.generate_length(32 << 10));
+                write_file(&client, &path, &content).await?;
+                content
+            };
             usage = usage + Amount::for_inode(content.len() as u64);
             files.push((path, content));
         }

@@ -8,12 +8,13 @@ use shinglefs_protocol::cluster::{AdminAction, ChangeCluster, Health, NodeMode};
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::loss::append_range;
 use shinglefs_protocol::maintenance::{DriveDependency, FindDependentSegment};
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, NodeId, ShardId};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, InodeId, NodeId, ShardId};
 use shinglefs_sim::audit::Auditor;
-use shinglefs_sim::files::{find_inode, generate_content, open_path, remove_path};
+use shinglefs_sim::files::{create_path, find_inode, generate_content, open_path, remove_path};
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::Fault;
 
+use crate::clones::create_clone;
 use crate::fixture::{
     find_drive, get_path, list_live_segments, verify_files, wait_for_status, write_files,
 };
@@ -319,6 +320,35 @@ fn loss_is_final_once_the_drives_that_could_restore_it_are_removed() {
     assert!(cluster.observer.get_event_count("MarkExtentsLost") > 0);
     let ranges = assert_loss(&mut cluster, 3);
     restore_ranges(&mut cluster, ranges);
+}
+
+#[test]
+fn loss_of_shared_bytes_counts_once_and_reaches_every_clone() {
+    let (mut cluster, columns) = start_cluster_with_bad_codeword(13);
+    create_clone(
+        &mut cluster,
+        FILE_BYTES,
+        &create_path(InodeId::ROOT, "clone"),
+    )
+    .unwrap();
+    for &location in &columns[..3] {
+        drain_node(&mut cluster, location);
+    }
+    wait_until_replaced(&mut cluster, &columns[..3]);
+    cluster.run_for(Duration::from_secs(2));
+    let usage = wait_for_status(&mut cluster, |_| true).usage;
+    let lost_bytes = 3 * BLOCK_PAYLOAD_BYTES;
+    assert_eq!(usage.shards[0].lost_bytes as usize, lost_bytes);
+    for &location in &columns[..3] {
+        remove_node(&mut cluster, location);
+    }
+    cluster.run_for(Duration::from_secs(60));
+    let report = cluster.run_on_admin(Auditor::check_filesystem);
+    assert!(report.errors.is_empty(), "{report:?}");
+    assert_eq!(report.live_bytes as usize, FILE_BYTES - lost_bytes);
+    let ranges = &report.lost_ranges;
+    assert_eq!(ranges["/clone"], ranges[&format!("/{FILE_BYTES}")]);
+    assert!(cluster.observer.get_event_count("MarkExtentsLost") <= 3);
 }
 
 #[test]

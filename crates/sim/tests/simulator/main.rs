@@ -4,6 +4,7 @@ mod change_times;
 mod checkpoint_faults;
 mod cleaner;
 mod cleaner_reserve;
+mod clones;
 mod commit_delegates;
 mod control_traffic;
 mod creation_lease;

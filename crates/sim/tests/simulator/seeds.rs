@@ -35,6 +35,14 @@ fn fixed_seeds_keep_all_promises_and_cover_maintenance() {
 }
 
 #[test]
+fn clones_keep_all_promises_in_an_extended_seed() {
+    let counts = run_seed(10_000_001, None).event_counts;
+    for event in ["file cloned", "CloneRange", "RelocateExtents"] {
+        assert!(counts.contains_key(event), "the seed lacks {event}");
+    }
+}
+
+#[test]
 fn no_call_stalls_beside_slow_nodes_while_space_is_ample() {
     let outcome = run_liveness_seed(3, None);
     assert!(outcome.event_counts["call of 0 s"] > 5000);

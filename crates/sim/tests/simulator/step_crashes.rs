@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use crate::fixture::{get_path, list_column_nodes, list_live_segments, write_files};
 
 /// Runs until a node emits `event` and loses power, and restarts that node.
-fn crash_at_event(cluster: &mut Cluster, event: &'static str) {
+pub fn crash_at_event(cluster: &mut Cluster, event: &'static str) {
     let observer = cluster.observer.clone();
     let name = format!("crash during {event}");
     let crash_count = observer.get_event_count(&name);
@@ -106,7 +106,7 @@ fn find_staging_segment(cluster: &mut Cluster) -> Segment {
 }
 
 /// The trash keeps the copied victim for its unlinked file, so it is purged then.
-fn wait_until_freed(cluster: &mut Cluster, victim: SegmentId) {
+pub fn wait_until_freed(cluster: &mut Cluster, victim: SegmentId) {
     cluster.run_on_admin(async move |auditor| {
         while let Some(segment) =
             (auditor.audit_segments().await.iter()).find(|segment| segment.layout.id == victim)

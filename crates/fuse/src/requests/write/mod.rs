@@ -5,6 +5,7 @@
 pub(crate) mod ambiguous;
 pub(crate) mod append_order;
 pub(crate) mod open_record;
+mod range_copies;
 pub(crate) mod stalled;
 
 use std::ops::Range;

@@ -3,6 +3,7 @@
 //! Invariant: the table is locked after `soft_state`, and before the replicated state is read.
 
 pub(super) mod allotment;
+mod clones;
 mod space_share;
 mod table;
 

@@ -266,13 +266,7 @@ impl CreditTable {
             is_reservation,
             wait_duration,
         } = requirement;
-        let mut is_allotted = true;
-        for share in self.list_byte_shares(account) {
-            if quota.bytes > share.get_headroom().bytes {
-                return Err(FileError::QuotaExceeded);
-            }
-            is_allotted &= quota.bytes <= share.get_grantable().bytes;
-        }
+        let is_allotted = self.is_allotted(account, quota.bytes)?;
         if self.space.is_exceeded(space_bytes, is_reservation) {
             if wait_duration < space_timeout {
                 return Ok(false);
@@ -288,6 +282,47 @@ impl CreditTable {
             false => self.add_waiter(id, requirement, now),
         }
         Ok(is_granted)
+    }
+
+    /// Fails if `added_bytes` exceed a quota.
+    fn is_allotted(&self, account: Account, added_bytes: u64) -> Result<bool, FileError> {
+        let mut is_allotted = true;
+        for share in self.list_byte_shares(account) {
+            if added_bytes > share.get_headroom().bytes {
+                return Err(FileError::QuotaExceeded);
+            }
+            is_allotted &= added_bytes <= share.get_grantable().bytes;
+        }
+        Ok(is_allotted)
+    }
+
+    /// Does what [`Self::grant_credit`] does, without space, until [`Self::release_quota`].
+    pub fn hold_quota(
+        &mut self,
+        id: WaiterId,
+        account: Account,
+        held_bytes: u64,
+        now: Instant,
+    ) -> Result<bool, FileError> {
+        self.remove_waiter(id);
+        let quota = Amount::for_bytes(held_bytes);
+        let is_allotted = self.is_allotted(account, held_bytes)?;
+        if is_allotted {
+            (self.outstanding).replace_amount(&self.quotas, account, Amount::default(), quota);
+        } else {
+            let requirement = Requirement {
+                account,
+                quota,
+                ..Requirement::default()
+            };
+            self.add_waiter(id, requirement, now);
+        }
+        Ok(is_allotted)
+    }
+
+    pub fn release_quota(&mut self, account: Account, held_bytes: u64) {
+        let quota = Amount::for_bytes(held_bytes);
+        (self.outstanding).replace_amount(&self.quotas, account, quota, Amount::default());
     }
 
     pub fn add_waiter(&mut self, id: WaiterId, requirement: Requirement, now: Instant) {

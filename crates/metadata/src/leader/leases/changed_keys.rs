@@ -95,6 +95,7 @@ impl KeyList<'_> {
                 );
             }
             Change::ChangeRange(request) => self.add_requested(request.list_changed_keys(), false),
+            Change::CloneRange(request) => self.add_requested(request.list_changed_keys(), false),
             Change::CommitWrites(request) => self.add_requested(request.list_changed_keys(), false),
             Change::ChangeSeals(request) => {
                 for &(inode, _) in &request.inodes {
@@ -119,6 +120,7 @@ impl KeyList<'_> {
     fn add_namespace_change(&mut self, change: &NamespaceChange) {
         let keys = match &change.operation {
             Operation::Create(request) => request.list_changed_keys(),
+            Operation::Clone(request) => request.list_changed_keys(),
             Operation::Link(request) => request.list_changed_keys(),
             Operation::Remove(request) => request.list_changed_keys(),
             Operation::Rename(request) => request.list_changed_keys(),
@@ -186,6 +188,7 @@ impl KeyList<'_> {
                 self.add_resolved(*inode, false)
             }
             Step::CreateInode(_)
+            | Step::CloneInode(..)
             | Step::LockTopology(_)
             | Step::RequireNonEmpty(_)
             | Step::TrashEntry { .. } => {}

@@ -13,12 +13,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::range_lease::{
     ChangedRanges, EventBatch, EventCursor, ExchangeLeases, FindChangedRanges, LeaseEvent,
     ListNewerRanges, MAX_BATCH_COUNT, MessageBatch, NewerRanges, WHOLE_FILE,
 };
-use shinglefs_protocol::session::SessionRequest;
+use shinglefs_protocol::session::{Mutation, SessionRequest};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId};
 use shinglefs_replication::Group;
 use tokio::sync::Notify;
@@ -208,6 +207,10 @@ fn find_barrier(session: SessionId, change: &Change) -> Option<(InodeId, Barrier
                 (false, false) => return None,
             }
         }
+        Change::CloneRange(request) => {
+            let end = request.offset.saturating_add(request.length_bytes);
+            (request.inode, request.offset..end, false)
+        }
         _ => return None,
     };
     let barrier = Barrier {
@@ -255,11 +258,11 @@ impl ShardLeader {
     }
 
     /// Commits a change of one inode, after the recall of the leases that conflict with it.
-    pub(crate) async fn change_file<M>(
+    pub(crate) async fn change_file<M: Mutation>(
         self: Arc<Self>,
         request: SessionRequest<M>,
         wrap: fn(M) -> Change,
-    ) -> Result<Attributes> {
+    ) -> Result<M::Response> {
         let (id, change) = (request.id, wrap(request.mutation));
         let _slot = self.admit_mutation(request.deadline).await?;
         let execution = async {

@@ -1,5 +1,6 @@
 //! The fixture and the invariant checker that the state machine's tests share.
 
+mod clones;
 mod data;
 mod lease_holders;
 mod lifetimes;

@@ -73,7 +73,7 @@ impl NamespaceModel {
             errors
         };
         match operation {
-            Operation::Restore(_) => unreachable!("the model generates none"),
+            Operation::Restore(_) | Operation::Clone(_) => unreachable!("the model generates none"),
             Operation::Create(request) => list_new_name_errors(request.parent, &request.name),
             Operation::Link(request) => {
                 let mut errors = list_new_name_errors(request.parent, &request.name);
@@ -135,7 +135,7 @@ impl NamespaceModel {
                 .insert((parent, name.clone()), EntryTarget { inode, kind });
         };
         match operation {
-            Operation::Restore(_) => unreachable!("the model generates none"),
+            Operation::Restore(_) | Operation::Clone(_) => unreachable!("the model generates none"),
             Operation::Create(request) => add_entry(request.parent, &request.name),
             Operation::Link(request) => add_entry(request.parent, &request.name),
             Operation::Remove(request) => {

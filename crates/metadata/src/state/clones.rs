@@ -1,0 +1,167 @@
+//! Maps a file to the stored bytes of another file of this shard (I5).
+//!
+//! A clone counts toward its quotas in full. A segment counts a shared byte once.
+
+use shinglefs_protocol::clone::{
+    CloneFile, CloneRange, ClonedRange, CopySource, MAX_CLONED_EXTENT_COUNT,
+};
+use shinglefs_protocol::credit::Account;
+use shinglefs_protocol::file::{FileKind, clear_privilege_bits};
+use shinglefs_protocol::segment::Extent;
+use shinglefs_protocol::{FileError, InodeId};
+
+use super::extents::ExtentOrigin;
+use super::files::{MODE_MASK, get_range_end};
+use super::inode::ANONYMOUS_BIT;
+use super::{Action, Change, Context, NamespaceChange, Operation, ShardState, check_condition};
+use crate::transaction::{NewInode, Step};
+
+/// A range that ends early is a multiple of this, so that its continuation starts at a page.
+const ALIGNMENT_BYTES: u64 = 64 << 10;
+
+impl ShardState {
+    pub(super) fn plan_cloned_inode(&self, change: &NamespaceChange, request: &CloneFile) -> Step {
+        let CloneFile { parent, source, .. } = *request;
+        let template = NewInode {
+            shard: source.attributes.inode.shard(),
+            parent,
+            kind: FileKind::Regular,
+            mode: source.permissions.mode & MODE_MASK | ANONYMOUS_BIT,
+            uid: source.permissions.uid,
+            gid: source.permissions.gid,
+            device_number: 0,
+            symlink_target: Default::default(),
+            lifetime: self.infer_lifetime(parent, change.creation_time),
+            lifetime_xattr: None,
+            hash_seed: 0,
+            time: change.creation_time,
+            tree: self.get_tree(parent),
+            writer: None,
+            inherited_acl: None,
+        };
+        Step::CloneInode(template, Box::new(source))
+    }
+
+    pub(super) fn check_clone_source(&self, source: &CopySource) -> Result<(), FileError> {
+        let inode = source.attributes.inode;
+        let extent_count = self.get_regular_file(inode)?.extent_count as usize;
+        let is_unchanged = self.get_attributes(inode)? == source.attributes;
+        check_condition(is_unchanged, FileError::PreconditionFailed)?;
+        check_condition(
+            extent_count <= MAX_CLONED_EXTENT_COUNT,
+            FileError::FileTooLarge,
+        )
+    }
+
+    /// Creates the clones of checked `steps` as orphans. Their source may then change before the link.
+    pub(super) fn create_clones(&mut self, steps: &[Step]) {
+        for step in steps {
+            let Step::CloneInode(template, source) = step else {
+                continue;
+            };
+            let inode = InodeId::new(self.shard, self.counters.last_sequence);
+            let attributes = source.attributes;
+            self.create_inode(inode, template);
+            let mut xattrs = self.find_xattrs(attributes.inode).to_vec();
+            xattrs.retain(|(name, _)| source.is_xattr_copied(name));
+            self.store_xattrs(inode, xattrs);
+            let extents = self.list_extents(attributes.inode, 0..u64::MAX).collect();
+            self.share_extents(inode, extents, attributes.size_bytes);
+            let file = self.touch_inode(inode, template.time);
+            file.modification_time_ns = attributes.modification_time.to_nanoseconds();
+        }
+    }
+
+    /// Maps holes of `inode` to the bytes of live `extents`, as one write that ends at `end_offset`.
+    fn share_extents(&mut self, inode: InodeId, extents: Vec<Extent>, end_offset: u64) {
+        let file = (self.inodes.get_mut(&inode)).expect("the inode was validated");
+        file.size_bytes = file.size_bytes.max(end_offset);
+        file.data_version += 1;
+        let origin = ExtentOrigin {
+            data_version: file.data_version,
+            is_exact: true,
+        };
+        for extent in extents {
+            self.shared_ranges.start_counts(&extent, 1);
+            self.map_extent_with_origin(inode, extent, origin);
+        }
+    }
+
+    pub(super) fn clone_range(
+        &mut self,
+        context: Context,
+        request: &CloneRange,
+    ) -> Result<ClonedRange, FileError> {
+        let (inode, offset, start) = (request.inode, request.offset, request.source_offset);
+        self.get_regular_file(inode)?;
+        self.check_unsealed(inode)?;
+        let source_size_bytes = self.get_regular_file(request.source)?.size_bytes;
+        let mut length_bytes = (source_size_bytes.saturating_sub(start)).min(request.length_bytes);
+        let mut extents = Vec::from_iter(
+            (self.list_extents(request.source, start..start + length_bytes))
+                .take(MAX_CLONED_EXTENT_COUNT + 1),
+        );
+        if let Some(excess) = extents.get(MAX_CLONED_EXTENT_COUNT) {
+            length_bytes = excess.file_offset - start;
+            if length_bytes > ALIGNMENT_BYTES {
+                length_bytes -= length_bytes % ALIGNMENT_BYTES;
+            }
+        }
+        if length_bytes > 0 {
+            let range = offset..get_range_end(offset, length_bytes)?;
+            let is_hole = self.list_extents(inode, range.clone()).next().is_none();
+            check_condition(is_hole, FileError::WriteConflict)?;
+            check_condition(!context.is_at_memory_cap, FileError::NoSpace)?;
+            extents = Vec::from_iter(extents.iter().filter_map(|extent| {
+                let mut extent = extent.clip_to_range(start..start + length_bytes)?;
+                extent.file_offset = extent.file_offset - start + offset;
+                Some(extent)
+            }));
+            self.charge_unlinked_file(inode);
+            self.share_extents(inode, extents, range.end);
+            // The holes of the source also supersede the buffered writes of an expired session.
+            self.lease_holders.record_removal(inode, range);
+            let file = self.touch_inode(inode, context.time);
+            file.modification_time_ns = file.change_time_ns;
+            if request.is_privilege_cleared {
+                file.mode = clear_privilege_bits(file.mode);
+            }
+        }
+        Ok(ClonedRange {
+            attributes: self.get_attributes(inode)?,
+            length_bytes,
+        })
+    }
+
+    /// Returns an upper bound of the bytes that a clone in `action` adds to a quota on this shard.
+    pub fn find_clone_charge(&self, action: &Action) -> Option<(Account, u64)> {
+        let describe_charge = |source: &CopySource, tree| {
+            let account = self.quota_table.get_account(source.permissions.uid, tree);
+            (source.attributes.inode.shard() == self.shard)
+                .then_some((account, source.attributes.allocated_bytes))
+        };
+        match action {
+            Action::Mutate(_, Change::CloneRange(request)) => {
+                Some((self.get_account(request.inode).ok()?, request.length_bytes))
+            }
+            Action::Mutate(_, Change::Namespace(change)) => match &change.operation {
+                Operation::Clone(request) => {
+                    describe_charge(&request.source, self.get_tree(request.parent))
+                }
+                _ => None,
+            },
+            Action::Prepare(request) => request.steps.iter().find_map(|step| match step {
+                Step::CloneInode(template, source) => describe_charge(source, template.tree),
+                _ => None,
+            }),
+            _ => None,
+        }
+    }
+
+    /// Whether another extent refers to a byte of `inode`.
+    pub(super) fn has_shared_bytes(&self, inode: InodeId) -> bool {
+        !self.shared_ranges.is_empty()
+            && (self.list_extents(inode, 0..u64::MAX))
+                .any(|extent| self.shared_ranges.count_bytes(&extent, 2) > 0)
+    }
+}

@@ -167,3 +167,14 @@ A model-run review, by a reviewer who wrote none of the changes.
 | ff4628e4, 0d414480, 7e93befa: scenarios start by idle CPU time | As strict: each scenario runs, with the same verdicts, and its timeout starts after the wait. The host is less loaded, so races that need a preemption get fewer chances |
 | a48bd654: 35 ms in `two_lagging_voters_add_one_flush_…` | Looser: the medians are 10 to 20 ms, so three more flushes of 4 ms would pass, where the old limit was 20 ms. That one followed the median's noise. The lower quartile, at 9 to 19 ms, now has a limit of 22 ms as well |
 | A directory's rename whose own commit fails | `K40_directory_rename_ignores_failed_commit` covers it again, with a store that exceeds a quota, in a plain, a moved and a linked file |
+
+The same reviewer read these later changes.
+
+| Change | Verdict |
+|---|---|
+| edb01712: the test of selective reads pauses before its `close` | Stricter: it now counts the prefetches that the `close` had cancelled |
+| 6ea54501: `repair_stays_within_budget_in_every_window` | As strict for a share of 30%. The default is now 60% on purpose, and has bounds as narrow |
+| 5397f415: the tests of TTLs use a mount that caches attributes | As strict for that setting. The default mount has part of the cases, and the late reply also meets a killed worker |
+| d145a21c: niced processes count as idle | It changes no verdict |
+| 17fb6903: the audit accepts `the cluster is full` above 85% | Sound: waiting or refused writes still fail |
+| 17fb6903: the ballast shrinks beside a large reserve | Too loose as committed: the reserve is the cluster's own figure and had no upper limit, so a fault that inflates it would excuse itself. The seeds needed 17%, and a limit of 20% was proposed |

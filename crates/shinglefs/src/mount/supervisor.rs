@@ -185,7 +185,10 @@ impl Supervisor {
                 "worker {} has ended, and is being replaced",
                 self.worker.process_id
             );
-            let is_killed = status.is_none_or(|status| status.signal() == Some(libc::SIGKILL));
+            let is_killed = match status {
+                Some(status) => status.signal() == Some(libc::SIGKILL),
+                None => !self.worker.has_crashed(),
+            };
             let is_stable = (self.start_time).is_some_and(|time| time.elapsed() >= STABLE_DURATION);
             self.crash_count = self.crash_count * u32::from(!is_stable) + u32::from(!is_killed);
             ensure!(

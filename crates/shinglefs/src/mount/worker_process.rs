@@ -2,12 +2,13 @@
 
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use procfs::process::Process;
+use procfs::process::{Process, Stat};
 use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, kill_process, set_parent_process_death_signal, waitid,
 };
@@ -16,7 +17,8 @@ use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{
-    Channel, WorkerCommand, WorkerReport, register_descriptor, take_descriptor, wait_for_message,
+    CRASH_EXIT_CODE, Channel, WorkerCommand, WorkerReport, register_descriptor, take_descriptor,
+    wait_for_message,
 };
 
 /// After this time, the remaining threads of a killed worker are taken to wait for its own requests.
@@ -112,12 +114,22 @@ impl WorkerProcess {
     }
 
     /// Returns `None` if `/proc` belongs to another pid namespace.
-    fn has_unstopped_thread(&self) -> Option<bool> {
+    fn read_thread_statuses(&self) -> Option<impl Iterator<Item = Stat>> {
         let own_pid = Process::myself().ok()?.pid;
         let process = Process::new(self.child.id()? as i32).ok();
         let process = process.filter(|_| own_pid as u32 == std::process::id())?;
-        let mut statuses = (process.tasks().ok()?).filter_map(|task| task.ok()?.stat().ok());
-        Some(statuses.any(|status| matches!(status.state, 'R' | 'S')))
+        Some((process.tasks().ok()?).filter_map(|task| task.ok()?.stat().ok()))
+    }
+
+    fn has_unstopped_thread(&self) -> Option<bool> {
+        Some((self.read_thread_statuses()?).any(|status| matches!(status.state, 'R' | 'S')))
+    }
+
+    /// Whether a worker that has ended, and whose last threads still wait in the kernel, has crashed by itself.
+    pub fn has_crashed(&self) -> bool {
+        let is_crash = |code| ExitStatus::from_raw(code).code() >= Some(CRASH_EXIT_CODE);
+        (self.read_thread_statuses().into_iter().flatten())
+            .any(|status| status.exit_code.is_some_and(is_crash))
     }
 
     /// Kills a drained worker without a failed request. The kernel fails one that it is copying for a thread

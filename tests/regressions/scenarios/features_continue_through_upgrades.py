@@ -1,5 +1,5 @@
-"""ACLs, unnamed files, tree commands, predicted names and ranks that share a flush continue while
-the worker is replaced.
+"""ACLs, unnamed files, seals, tree commands, predicted names and ranks that share a flush continue
+while the worker is replaced.
 """
 
 import itertools
@@ -45,6 +45,23 @@ def check_unnamed_file(cluster, replace_worker) -> None:
     assert get_outcome(os.setxattr, descriptor, LINK_XATTR, b"second") == "ENOTSUP"
 
 
+def check_sealed_tree(cluster, replace_worker) -> None:
+    """The kernel has its names, attributes and pages from the old worker."""
+    path, other_path = (f"{mount}/{replace_worker.__name__}.sealed" for mount in cluster.mounts)
+    os.makedirs(f"{path}/directory")
+    write_file(f"{path}/directory/file", b"old")
+    check_command(BINARY, "tree", "seal", path)
+    assert [read_file(f"{path}/directory/file") for _ in range(2)] == [b"old"] * 2
+    replace_worker()
+    assert get_outcome(write_file, f"{path}/directory/file", b"refused") == "EROFS"
+    check_command(BINARY, "tree", "unseal", other_path)
+    write_file(f"{other_path}/directory/file", b"newer")
+    assert os.stat(f"{path}/directory/file").st_size == len(b"newer")
+    os.rename(f"{other_path}/directory", f"{other_path}/moved")
+    assert not os.path.exists(f"{path}/directory/file")
+    assert read_file(f"{path}/moved/file") == b"newer"
+
+
 def copy_and_remove_tree(cluster, step: int) -> None:
     source = f"{cluster.scratch_directory}/source"
     copy, other_copy = (f"{mount}/copy-{step}" for mount in cluster.mounts)
@@ -84,6 +101,7 @@ def check_cluster(cluster) -> None:
     for replace_worker in (cluster.upgrade_mount, cluster.kill_worker):
         check_acls(cluster, replace_worker)
         check_unnamed_file(cluster, replace_worker)
+        check_sealed_tree(cluster, replace_worker)
     create_sample_tree(f"{cluster.scratch_directory}/source")
     os.mkdir(f"{cluster.mounts[0]}/series")
     stop_event = threading.Event()

@@ -225,9 +225,12 @@ impl Rank {
                 let file = open_path(&self.client, &create_path(directory, id)).await?;
                 let file = file.unwrap_or_else(|| panic!("P2: file {id} does not exist"));
                 assert_eq!(file.get_cached_attributes().size_bytes, file_bytes as u64);
-                for (offset, expected) in generate_transfers(id, range.clone()) {
-                    let content = file.read(offset, expected.len()).await?.concat();
-                    assert!(content == expected, "P3: file {id} is wrong from {offset}");
+                for (mut offset, content) in generate_transfers(id, range.clone()) {
+                    for expected in content.chunks(self.options.read_bytes.get()) {
+                        let actual = file.read(offset, expected.len()).await?.concat();
+                        assert!(actual == expected, "P3: file {id} is wrong from {offset}");
+                        offset += expected.len() as u64;
+                    }
                 }
             }
         }

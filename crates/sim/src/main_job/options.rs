@@ -61,6 +61,9 @@ pub struct MainJobOptions {
     /// The restore of a rank reads one slice from each of this many ranks' files.
     #[arg(long = "slices", default_value_t = 1, value_parser = parse_count(1))]
     pub slice_count: usize,
+    /// The length of a rank's reads, after scaling.
+    #[arg(long = "read-size", default_value = "1048576")]
+    pub read_bytes: std::num::NonZeroUsize,
     /// Deletes the previous checkpoint during each save, instead of keeping three.
     #[arg(long = "delete-during-save")]
     pub deletes_during_save: bool,

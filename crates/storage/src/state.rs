@@ -87,11 +87,6 @@ impl Job {
         self.owner().is_none() || get_uid(self.owner()) == get_uid(owner)
     }
 
-    /// Among the reads of one user, those of a paced reader have the higher weight.
-    pub fn has_higher_weight(&self, other: &Self) -> bool {
-        matches!((self.owner(), other.owner()), (Some(own), Some(other)) if own.weight > other.weight)
-    }
-
     fn is_append_to(&self, zone: ZoneId) -> bool {
         matches!(self, Self::Mutation(job) if job.zone == zone && matches!(job.mutation, Mutation::Append))
     }
@@ -277,20 +272,15 @@ impl DriveState {
     }
 
     /// Returns whether the next read in a turn of `owner` is urgent. If `is_promoted`, an urgent read
-    /// moves there first. Otherwise a paced reader's does, if a backlog such as a restore's precedes it.
+    /// moves there first.
     pub fn find_urgent_read(&mut self, owner: Owner, is_promoted: bool, now: Instant) -> bool {
         let queue = &mut self.queues[IoClass::Read as usize];
         let is_urgent = |job: &Job| matches!(job, Job::Read(read) if read.is_urgent(now));
-        let jobs = (queue.iter().enumerate()).filter(|(_, job)| job.is_in_turn(owner));
-        let find_paced_read = || match jobs.clone().next()?.1 {
-            first @ Job::Read(read) if now > read.deadline + MAX_URGENT_READ_LATENESS => {
-                (jobs.clone()).find(|(_, job)| job.has_higher_weight(first))
-            }
-            _ => None,
-        };
-        let urgent_read = jobs.clone().find(|(_, job)| is_promoted && is_urgent(job));
-        let index = urgent_read.or_else(find_paced_read).map(|(index, _)| index);
-        if let Some(job) = index.and_then(|index| queue.remove(index)) {
+        if is_promoted
+            && let Some(job) = (queue.iter())
+                .position(|job| job.is_in_turn(owner) && is_urgent(job))
+                .and_then(|index| queue.remove(index))
+        {
             queue.push_front(job);
         }
         (queue.iter().find(|job| job.is_in_turn(owner))).is_some_and(is_urgent)

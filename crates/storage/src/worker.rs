@@ -195,16 +195,10 @@ impl Worker {
     fn take_reads(&mut self, class: IoClass, owner: Owner) -> Option<(Range<u64>, Vec<ReadJob>)> {
         let queue = &mut self.shared.state.lock().queues[class as usize];
         let jobs = queue.iter().filter(|job| job.is_in_turn(owner));
-        let Some(first_job @ Job::Read(first)) = jobs.clone().next() else {
+        let Some(Job::Read(first)) = jobs.clone().next() else {
             return None;
         };
         let mut candidates = jobs.map_while(|job| match job {
-            // A paced read has been moved before a backlog, whose deadlines are all earlier.
-            Job::Read(read)
-                if read.deadline < first.deadline && first_job.has_higher_weight(job) =>
-            {
-                None
-            }
             Job::Read(read) if read.deadline <= first.deadline + MAX_READ_REORDERING => Some(read),
             _ => None,
         });

@@ -18,9 +18,6 @@ const MIN_CELL_SECONDS: f64 = 0.004;
 /// An application that spends this time on a cell, about 500 MB/s, is not merely copying it.
 const MIN_PACED_CELL_SECONDS: f64 = 0.016;
 const MIN_WINDOW_CELL_COUNT: u64 = 2;
-/// A window holds what the drives have delivered in this time. The full windows of all hosts would
-/// queue for longer than the timeout of a request.
-const MAX_QUEUE_SECONDS: f64 = 8.0;
 /// A longer gap between two reads is a pause, and says nothing about the pace.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 /// An application opens its next file within this time of a close.
@@ -33,9 +30,6 @@ pub struct ConsumerPace {
     idle_seconds: f64,
     read_bytes: f64,
     seconds_per_byte: f64,
-    /// The time in reads and their bytes, over about the latest full window.
-    wait_seconds: f64,
-    awaited_bytes: f64,
     /// When the first read after the last pause started, and the bytes that were read since.
     stream: Option<(Instant, u64)>,
     close_time: Option<Instant>,
@@ -50,12 +44,7 @@ impl ConsumerPace {
         let stream = self.stream.filter(|_| idle_time.is_some());
         let (start_time, stream_bytes) = stream.unwrap_or((now, 0));
         self.stream = Some((start_time, stream_bytes + length_bytes));
-        let compute_decay =
-            |cell_count: f64| (-(length_bytes as f64) / (cell_count * cell_bytes as f64)).exp();
-        let decay = compute_decay(MAX_WINDOW_CELL_COUNT as f64);
-        self.wait_seconds *= decay;
-        self.awaited_bytes = self.awaited_bytes * decay + length_bytes as f64;
-        let decay = compute_decay(HISTORY_CELL_COUNT);
+        let decay = (-(length_bytes as f64) / (HISTORY_CELL_COUNT * cell_bytes as f64)).exp();
         self.idle_seconds = self.idle_seconds * decay + idle_time.unwrap_or_default().as_secs_f64();
         self.read_bytes = self.read_bytes * decay + length_bytes as f64;
         self.seconds_per_byte = self.idle_seconds / self.read_bytes.max(cell_bytes as f64);
@@ -77,9 +66,7 @@ impl ConsumerPace {
             max_bytes if paced_bytes >= max_bytes => max_bytes,
             _ => paced_bytes.min(share_bytes / 4 * 3),
         };
-        let queue_bytes = self.awaited_bytes * MAX_QUEUE_SECONDS / self.wait_seconds;
-        // The ratio is not a number before the first read, and `f64::min` then ignores it.
-        ((window_bytes as f64).min(queue_bytes) as u64)
+        window_bytes
             .max(MIN_WINDOW_CELL_COUNT * cell_bytes)
             .min(share_bytes)
     }
@@ -112,10 +99,7 @@ impl ConsumerPace {
     }
 
     pub fn record_completion(&mut self) {
-        let now = Instant::now();
-        if let Some(time) = self.activity_time.replace(now) {
-            self.wait_seconds += (now - time).as_secs_f64();
-        }
+        self.activity_time = Some(Instant::now());
     }
 }
 
@@ -136,20 +120,6 @@ mod tests {
             pace.record_completion();
         }
         (pace.estimate_time(CELL_BYTES).as_secs_f64() * 1e3).round()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn window_holds_eight_seconds_of_slow_replies_and_recovers() {
-        let mut pace = ConsumerPace::default();
-        for (wait_ms, repeat_count, expected) in [(490, 1, 16), (0, 10, 64)] {
-            for _ in 0..repeat_count {
-                read_cells(&mut pace, 0, wait_ms).await;
-            }
-            assert_eq!(
-                pace.limit_window(u64::MAX, CELL_BYTES) / CELL_BYTES,
-                expected
-            );
-        }
     }
 
     #[tokio::test(start_paused = true)]

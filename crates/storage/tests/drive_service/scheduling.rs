@@ -4,8 +4,6 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use shinglefs_protocol::share::Requester;
-use shinglefs_rpc::run_for_requester;
 use shinglefs_storage::ReadCache;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -275,37 +273,6 @@ async fn paced_prefetches_are_on_time_beside_sustained_writes() {
     let lateness = tokio::select! {
         lateness = measure_prefetch_lateness(&fixture, source) => lateness,
         () = write_for_ever => unreachable!(),
-    };
-    assert_eq!(lateness, Duration::ZERO);
-}
-
-#[tokio::test(start_paused = true)]
-async fn paced_prefetches_are_on_time_beside_the_backlog_of_their_users_restore() {
-    let fixture = start_with_cache(0).await;
-    let source = fixture.write_column(1, 1000).await;
-    let mut restore_sources = Vec::new();
-    for allocation in 2..102 {
-        restore_sources.push(fixture.write_column(allocation, CELL_BLOCK_COUNT).await);
-    }
-    let restore = join_all(restore_sources.into_iter().map(async |location| {
-        loop {
-            let read = fixture.verify_blocks(location, 0, CELL_BLOCK_COUNT, IoClass::Read);
-            read.await.unwrap();
-        }
-    }));
-    let user = Requester::with_default_weight(1);
-    let paced_user = Requester {
-        weight: user.weight.saturating_add(700),
-        ..user
-    };
-    let prefetches = async {
-        // The restore's burst has ended by then.
-        sleep(Duration::from_secs(2)).await;
-        measure_prefetch_lateness(&fixture, source).await
-    };
-    let lateness = tokio::select! {
-        lateness = run_for_requester(Some(paced_user), prefetches) => lateness,
-        _ = run_for_requester(Some(user), restore) => unreachable!(),
     };
     assert_eq!(lateness, Duration::ZERO);
 }

@@ -31,12 +31,22 @@ One drive in virtual time (`crates/storage/tests/drive_service/sharing.rs`): the
 | `streams,writes` | One | 2,255, 2,080, 1,982 | 37.1% | 25.0% | 148 |
 | `streams,writes` | Equal | 2,085, 1,988, 1,813 | 76.6% | 43.4% | 121 |
 
+With the weight of paced readers and grants by user (8736b610), the same command gave these. It now also restores each checkpoint, which competes with the job's own readers.
+
+| Competitor | Checkpoints, ms | Readers' pace | Slowest reader | Competitor's calls/s |
+|---|---|---|---|---|
+| None | 647, 634, 580 | 100% | 99.8% | |
+| `samples` | 663, 651, 632 | 93.0% | 74.7% | 2,152 |
+| `streams,writes` | 1,036, 1,032, 955 | 100% | 99.5% | 171 |
+
+T16 is missed twice: by the slowest reader beside samples, and by the checkpoint beside writes, at 1.6 times. Neither cause is traced. Beside samples the restores took 2.7 to 3.4 s instead of 0.7 to 1.1 s.
+
 ## Wrong guesses
 
 - **Equal shares would protect a paced job.** Beside samples they harm it. The job needs 35% of all drive time, but the probable cause is that it needs over half of the drives that hold most
-  of the corpus. Deadlines had given it that. So a mount now multiplies the weight of a paced user's reads by 8. **That is not measured yet.**
+  of the corpus. Deadlines had given it that. So a mount now multiplies the weight of a paced user's reads by 8.
 - **The drives' shares would protect a checkpoint.** Both users write to the same open segments, and a zone takes appends in the order of their grants. So the allocator
-  now grants by user. **That is not measured yet either.**
+  now grants by user.
 - **One virtual start tag would do for a user that is overdue.** A burst had moved it far ahead, and a read at weight 1 waited 12.8 s. The overdue tag now has its own sequence.
 - **The user with the least service should get the burst.** A sustained writer's allowance returned while another user's burst ran, and it then interrupted that. Serving the user with the most allowance left first still cut that burst from 0.8 to 0.7 s. Other users' allowances now do not return during a burst.
 

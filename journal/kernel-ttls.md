@@ -55,3 +55,25 @@ There the window needs a stop that outlasts the mount's session, or one in the f
 ## A new worker
 
 The leases of names and attributes belong to a mount id and not to a session, so `ReplaceSessions` ends none. Each TTL has a record in shared memory until it has ended. A successor invalidates those attributes, and gates those names.
+
+## Figures
+
+`import pandas, scipy.stats` loads 1,166 modules, from about nine directories below the mount point. These are two warm runs each, of a development build at a load of 90 on 32 cores, with a copy of an environment that pip wrote.
+The worker's `read` calls count its FUSE requests and its replies from nodes. Unlike the times, they depend little on the load.
+
+| Cache | Seconds | `read` calls |
+|---|---|---|
+| A local disk | 3.1, 2.6 | |
+| Default: names | 13.5, 13.6 | 58,900, 58,500 |
+| `cache_directory_attributes` | 6.8, 6.8 | 20,900, 20,900 |
+| Sealed | 8.4, 8.7 | 25,700, 27,800 |
+| Both | 5.8, 6.9 | 17,000, 20,400 |
+
+So the setting halves the time, and none reaches T14's 1.3 times. About ten requests for each module remain in any mode: the lookups of its two files, and the open, queries and close of one.
+
+Without any TTL (7d834c5e), on an idle host with HDD timing, pip's environment took 10.3 and 10.6 s cold, 8.0 and 16.3 s warm, and 1.1 and 1.2 s locally. uv's took 11.3 and 16.5 s cold, and 9.1 and 12.4 s warm.
+So the requests, and not the drives, are most of a cold start. That comparison's runs with TTLs had more steps, exceeded its timeout and gave no figures.
+
+## Tests without their mechanism
+
+Removing the gate, the invalidation, the check for a rename or the inode number of a lookup each failed a test of `posix/ttls.rs` or `posix/scheduling.rs`. Removing a successor's adoption of the records failed none.

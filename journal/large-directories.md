@@ -22,3 +22,5 @@ The same test now stores 9,648 links, in shards of 1.27, 1.16, 1.48 and 1.35 MB 
 ## The remainder
 
 All names of a directory are still on one shard, so they limit it.
+
+On ca0dbb47 the test stored 9,840 links, in shards of 1.28 to 1.39 MB. A checkpoint's directory is far below the threshold ([frontier-checkpoints.md](frontier-checkpoints.md#12000-ranks-in-one-directory)).

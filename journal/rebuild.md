@@ -82,3 +82,22 @@ no committed block are skipped, because their header is written with the first a
 
 The release's 1.23 h was measured at scale 64, and the later 1.40 to 1.71 h at scale 256, so they do not compare. Both ran alternately at scale 64 on one machine of 8 cores, with
 `--zones-per-drive 40 --fill 0.6 --age 0`. The release gave 1.24, 1.32 and 1.43 h, and cfc4398 gave 1.43, 1.16 and 1.35 h.
+
+## A whole node in 12 hours
+
+A node has 391 TB, so 12 h need 29% of all drives' time with steps of one cell, and 26% with two. The cap allowed 27%. These runs are `shinglefs-sim main-job --lost-drives 6 --fill 25 --checkpoints 2`, with a
+checkpoint and its restore every 20 s, and a node's budgets cut to 6/23. The hours are **extrapolated** from the second 20 s; the first, with the detection, gave up to 4.6 h more. Each row is one run.
+
+| Cap | Weight | Prefetches yield unless due in | Cells in a step | Steps of a node | Hours | Repair's share | Readers: worst 10 s; p99 |
+|---|---|---|---|---|---|---|---|
+| 30% (before; 50% full) | 5.5 | Never | 1 | 3 | 21.9 | 15% | 98%; 0.15 s |
+| 30%, with 1.5 times the tasks | 32 | 1 s | 2 | 5 | 13.3 | 23% | 94%; 1.1 s |
+| None | 5.5 | Never | 1 | 3 | 14.9 | 23% | 99%; 0.14 s |
+| None | 32 | 1.5 s | 1 | 3 | 11.2 | 30% | 97%; 0.47 s |
+| None | 32 | 1.5 s | 2 | 1; 3 | 12.7; 9.8 | 24; 30% | 97%; 0.47 s |
+| 60% | 32 | Never | 2 | 2 | 11.0 | 27% | 97%; 0.44 s |
+| 60% | 5.5 | 1 s | 2 | 2 | 10.0 | 30% | 98%; 0.24 s |
+| **60%** | **5.5** | **1.5 s** | **2** | **2** | **11.1** | 27% | 98%; 0.18 s |
+
+The chosen row keeps the weight, so readers that saturate a drive still get 90% of it. Its margin is that of sustained writes. Twice the `repair_bytes_per_second` gave 11.0 h. The slowest checkpoint of any row took 0.74 s.
+Two steps for six drives are eight for 23, so the default of `repair_memory` rose to 1.75 GiB. The runs were not aged, so the cleaner took little time, and `bench rebuild` was not repeated.

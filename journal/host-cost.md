@@ -71,6 +71,22 @@ in saves. The rest is unexplained. No local change reduced the cost; one fused p
 
 So over half of the checkpoint's loss is regained, and the other losses remain. The record layer of rustls explains 7% to 10% of large transfers.
 
+## The roofline of one mount
+
+One profile of ca0dbb47 on Zen 5 at a load average of 80: 8 ranks of 256 MiB, 24 drives without timing, and loopback. A warm mount took 1.3 to 1.8 CPU s/GB to save and 1.2 to 1.6 to restore.
+
+| Save | Share | Restore | Share |
+|---|---|---|---|
+| FUSE request | 14% | Socket receive | 15% |
+| Copies into the write buffer, the coder's tile and the TLS records | 19% | Copies in rustls, and to remove the trailers | 8% |
+| Hash, CRC and parity | 6% | Decrypt; hash | 7%; 8% |
+| Encrypt | 7% | FUSE reply | 23% |
+| Socket send, with the delivery on loopback | 27% | Page faults and purges of buffers | 17% |
+
+A saved byte crosses the memory bus about 7 times: out of the application, into the write buffer, out of it for the coder and again for TLS, twice a quarter for parity, and 1.25 times into and out of the socket's buffers. A stripe of 64 MiB fits no cache.
+At 5 GB/s that is 35 GB/s, over half of what one of these machines moves. The kernel's calls and the cipher alone are 48% of the save, or 0.65 to 0.85 s/GB. So 1.0 s/GB leaves room for one pass in user space, and there are three.
+That needs the fused pass which sends each tile to ten connections while it is in the cache. It was not built; the local changes above gained under 10% each.
+
 ## DLIO
 
 `scripts/peers/measure_dlio.py` has not yet run on both filesystems on one idle host. CephFS probably timed out because its OSDs were nearly full.

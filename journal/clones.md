@@ -39,3 +39,14 @@ The worker copies each address once, and translates all extents through that cop
 
 It shares only into a hole that starts at a page. After the reply, the kernel discards every page that the range touches, with any concurrent store to the rest of that page.
 Every other case gets `EOPNOTSUPP`, and the kernel copies as before. `FICLONE` does not reach a FUSE server.
+
+## Results
+
+`journal/tree-commands.md` has the speed: 28,000 files a second. The seeds 10,000,000 to 10,000,059 pass, with 4,438 cloned files and 1,273 cloned ranges.
+Before the simulator's fill accounted for the reserve, three of about 75 seeds ended with "the cluster is full". The first guess was that deleting a clone frees nothing. But in each, 85% and the reserve left under 1 MiB, which happened without clones too.
+
+One build without six safeguards failed the test of each: the second listing, the skipped defragmentation, the held quota, the single count of lost bytes, counts at zero, and the check of read permission.
+No build has removed the worker's deduplication, or the count that a relocation passes on.
+
+Not measured: the resident memory of a clone, clones across shards, and the cleaner's time for a segment with many clones of small files.
+A task lists at most 524,288 extents before its copy, and marks a final loss only in those.

@@ -19,3 +19,5 @@ Only the chosen ones were built.
 `csi.proto` has only the fields that the driver uses, so a wrong field number would pass the project's own test. csi-sanity, which is built from the specification, covers that.
 
 The review of the first draft found that a volume whose host mount had been replaced could never be published again at the same path.
+
+csi-sanity at commit 8212101b passed 35 of its 108 specifications and failed none. It skipped 72, for capabilities that the driver does not announce, and one is pending.

@@ -33,6 +33,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// explains: longer than a burst of writes, and this many times that of the other drives.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 const HEDGE_DELAY_FACTOR: u32 = 16;
+/// Before this delay, it also needs a token of the budget below. A mount with one reader knows too few
+/// drives to tell a fault from an overload, which the hedges of many such mounts would sustain.
+const UNBUDGETED_HEDGE_DELAY: Duration = Duration::from_secs(6);
 /// A decode instead of a read relieves a busy drive, so a few reads do that at smaller delays.
 const MIN_BYPASS_DELAY: Duration = Duration::from_millis(800);
 /// The same budget hedges urgent reads. Idle drives have served a whole restore after this time.
@@ -361,7 +364,7 @@ impl SegmentReader {
                 let _permits = loop {
                     if should_hedge() {
                         let permits = self.hedge_permits.acquire_many(permit_count).await;
-                        if should_hedge() {
+                        if should_hedge() && self.try_admit_hedge(layout, range, deadline) {
                             break permits;
                         }
                     } else if range.slack < URGENT_READ_SLACK
@@ -430,6 +433,17 @@ impl SegmentReader {
             || range.should_hedge(delay, Instant::now(), estimate_alternative)
             || matches!(delay, Delay::Queued(lateness) if lateness >= MIN_BYPASS_DELAY
                 && self.try_take_bypass_token(layout, range, lateness))
+    }
+
+    fn try_admit_hedge(
+        &self,
+        layout: &SegmentLayout,
+        range: &ColumnRange,
+        deadline: Instant,
+    ) -> bool {
+        self.estimate_delay(layout, range.column) >= Delay::Slow
+            || deadline.elapsed() >= UNBUDGETED_HEDGE_DELAY
+            || self.bypass_budget.try_take_token()
     }
 
     fn try_take_bypass_token(

@@ -1,12 +1,15 @@
-//! Reads that must fail, and how soon.
+//! Reads that must fail, and how soon; and reads that must not be decoded.
 
 use std::time::Duration;
 
+use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::worker::{GetScrubStatus, StartScrub};
-use shinglefs_protocol::{Error, MAX_DATA_COLUMN_COUNT};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, MAX_DATA_COLUMN_COUNT};
+use shinglefs_segment::SegmentReader;
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::{Cluster, ClusterOptions};
+use shinglefs_zone::{TimingModel, ZonedDevice};
 
 use crate::fixture::{
     find_drive, list_column_nodes, list_live_segments, measure_duration, verify_file, verify_files,
@@ -108,4 +111,38 @@ fn block_of_unknown_version_is_no_source_of_a_decode() {
         cluster.cut_power(*node);
     }
     assert_version_is_refused(&mut cluster);
+}
+
+#[test]
+fn queue_of_a_healthy_drive_causes_few_decodes() {
+    let options = ClusterOptions {
+        node_count: 10,
+        data_drive_timing: Some(TimingModel::for_hard_disk(1024)),
+        read_cache_bytes: Some(0),
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(7, options);
+    let parameters = cluster.get_parameters();
+    write_files(&mut cluster, &[31 * parameters.max_stripe_payload_bytes()]);
+    let layout = list_live_segments(&mut cluster).remove(0).layout;
+    let sum_read_bytes = |cluster: &Cluster| -> u64 {
+        let drives = cluster.hosts.iter().filter_map(|host| host.drives.get(1));
+        (drives.map(|drive| drive.emulator.get_statistics().read_bytes)).sum()
+    };
+    let (initial_bytes, cell_block_count) =
+        (sum_read_bytes(&cluster), parameters.max_cell_block_count());
+    // These cells of one column take 2.6 s.
+    cluster.run_on_client(1, async move |client| {
+        let reader = SegmentReader::new(client.cluster().clone());
+        let reads = (0..31).map(|index| {
+            let blocks = index * cell_block_count..(index + 1) * cell_block_count;
+            reader.read_column(&layout, 0, blocks, IoClass::Read, false)
+        });
+        futures::future::try_join_all(reads).await.unwrap();
+    });
+    cluster.run_for(Duration::from_secs(2));
+    let cell_bytes = u64::from(cell_block_count) * BLOCK_SIZE_BYTES as u64;
+    let cell_count = (sum_read_bytes(&cluster) - initial_bytes) / cell_bytes;
+    // The budget has six decodes. Idle drives add their probes.
+    assert!(cell_count <= 31 + 6 * 8 + 8, "cell_count={cell_count}");
 }

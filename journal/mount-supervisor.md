@@ -67,6 +67,7 @@ A request in progress can need a kernel lock that a waiting one holds. So the fi
 | "Any size" is a safe state for the successor (K440) | The mount recognizes an unknown caller's `RWF_APPEND` by a list of sizes, and by a change since the handle's version. The successor had neither: 11 of 172 records were overwritten in 12 upgrades, and a `pwrite` at offset 0 got `EINTR`. An `O_TMPFILE` lost its directory | They are recorded. A drain advances each handle's version over the worker's own commits, which the successor would take for another mount's. The first attempt did that from the cached attributes, and an `ftruncate` still got `ESTALE` |
 | The same (K481) | With no admitted size, each fill counted as padding, so stored zeros were dropped | That size is recorded too. A query of the kernel's size, or a raise, would wait for the page that the first fill has locked |
 | A write that waits at the gate has had no effect, and has locked its last page (K442) | The kernel has copied a cached write, and locks that page only if it is unreadable. The page kept its stores, which had no base in the successor. The byte model saw one `SIGBUS`; a loop of `pwrite` and stores showed it at once | The drain drops that page too, unless the invalidation blocks. Holding each inode's lock instead would keep writes from being copied, but a waiting truncation already holds it; not built |
+| A worker that has no exit status after 0.5 s was killed | Once, the third crash of a series still resent its request. By reading, a thread that waits for its own lookup delays the status; that run had no logs | The supervisor reads the exit code of the other threads |
 | A held write can be classified when it is executed | From reading: a `stat` can raise the size meanwhile, and the append then looks like an overwrite | Its offset is recorded at its arrival |
 
 From reading: the kernel fails a request that it copies for a thread with a fatal signal. So an upgrade stops the drained worker before it kills it. A thread that waits for its own request never stops,
@@ -75,7 +76,17 @@ and timeouts for the stop and the exit then added 0.6 s to the pause. The superv
 ## Measurements
 
 An unoptimized build on a host with a load of 80, and three mounts under the byte model: 25 killed workers were replaced in a median of 0.54 s and at most 1.02 s. `upgrade mount` took 0.45 to 1.5 s, which includes the new worker's
-connection to the cluster, during which the old one still serves. On 3 shared cores with a load of 140 to 250, 200 kills took a median of 1.2 s and at most 2.5 s, and the model found no violation. The pause of a call and the cost for the hot path are not measured.
+connection to the cluster, during which the old one still serves. On 3 shared cores with a load of 140 to 250, 200 kills took a median of 1.2 s and at most 2.5 s, and the model found no violation.
+
+The following are development builds of 7756ee70 or its predecessors, on a host with a load of 60 to 200.
+
+| Run | Result |
+|---|---|
+| `fault-test run worker-kills`, twice | No violation in 31,423 and 31,846 operations, of which 372 and 378 got `EIO`. The next worker answered after a median of 0.20 and 0.23 s, and at most 0.77 and 0.87 s |
+| `fault-test run worker-upgrades`, twice | No error in 22,212 and 20,041 operations. In the second, 18 of 86,137 calls took 1 to 1.5 s. The longest was the rename of a directory that another mount keeps moving, which can wait 0.5 s without an upgrade, and spanned two. The other calls paused for 0.2 s in that trace, and for 0.8 s in one before the supervisor read the threads' states |
+| The byte model's workload 2 under upgrades | 149 seeds and 480 upgrades without a violation. With K442 fixed and without the fix of K482, two runs of two lost a write, because a drain drops pages beneath waiting writes |
+| Linux 6.1 and 6.12 under qemu, `worker_kill_test` | 10 kills each under three writers; no caller hung. 6.1 refuses the upgrade in place |
+| `perf record` of a worker, under loops of `open`, of creations, and of 100-byte writes | The functions of the records have 0.4 to 0.6% of its samples. MessagePack, which the RPCs use too, has up to 3.1% |
 
 ## What remains
 

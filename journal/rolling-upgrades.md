@@ -62,3 +62,10 @@ A shard stores its rules with its next command, so an idle one has none. And vot
 ## Stored state of a4452cf6
 
 The first logs with `V6` failed an assertion of `stored_logs`, that an export equals a snapshot. Exports omit recent changes by design, and no earlier stored log had any. The assertion now excepts that table.
+
+## The runbook
+
+It was followed with the Debian package, in a Debian 12 container with systemd, 11 nodes and a mount unit: upgrade, rollback, upgrade and `finalize`. The second package held the copy with the next protocol version.
+`tests/applications/upgrade.py` trained throughout, in its own mount namespace: 272 checkpoints in 511 s, no error, and the reference's weights. Checkpoints were 0.72 s apart, and once 10 s; the host's load was 130 to 200, and that interval was not traced.
+
+A node's restart took about 16 s under the fault test's load, and 5 s on an idle cluster.

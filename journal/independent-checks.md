@@ -23,8 +23,9 @@ A call may fail only on a mount whose worker died, or that was away for over 30 
 | K481 | After an upgrade, stored zeros were dropped, and `msync` failed | LMDB with a writable mapping |
 | [K482](bugs/K482-refilled-page-replaces-cached-write.md) | A cached write returned its count, and was lost | The byte model's 423rd seed after the fix of K480 |
 | [K483](bugs/K483-joined-extents-drop-unrelated-write.md) | A mount that had been cut off lost a write without a conflict, with an error | Reading, after K480 |
+| K484 | `import --incremental` keeps an attribute that was removed from a directory | The repetition of the export check |
 
-All four are fixed. Three need a shared mapping, and two need the cleaner to run between two calls, which no short test had awaited.
+K484 is open. The manual of `import` says that an existing directory keeps further attributes, but a restore of a backup should not. The other four are fixed. Three of them need a shared mapping, and two need the cleaner to run between two calls, which no short test had awaited.
 
 ## Long runs
 
@@ -62,6 +63,18 @@ No record had a violation other than those above.
 | `tree`, `export` | A copy, and a series of incremental exports through `import` and GNU tar, equal their source, with ACLs and links | Nodes, upgrades | 40 copies, 36 exports |
 | The Python package | A file appears whole. `CheckpointWriter` saves what another mount loads | Nodes, mounts, upgrades; kills for `create_file` | 107 checkpoints, over 5,000 files |
 | CSI | Retried calls end with one volume, one bind mount and the right quota, and a deletion leaves nothing | 59 kills of the driver; leaders | 99 life cycles |
+
+## Repetition
+
+These runs had new seeds, and found only K484.
+
+| Build | Checks |
+|---|---|
+| A branch with the fix of K481 | The byte model under upgrades: 256 seeds. LMDB and the checks of files, through 21 upgrades |
+| 1a9dd306 | The byte model under faults: 159 seeds. Files, appends, the shared file, both databases, quota credit, early creates, old drives and a partition |
+| ed1ea565 | The byte model: 232 seeds. Clones, `tree`, `export`, sealed trees, TTLs and predicted lookups |
+
+No later commit was run.
 
 ## False alarms
 

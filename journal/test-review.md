@@ -166,7 +166,7 @@ A model-run review, by a reviewer who wrote none of the changes.
 | 32e9deda: `appended_records` replaces `append_groups` | Stricter in its cases, but a read beside an open record got 10 s instead of 1 s, which would accept the 3 s stall of K174. It has 1 s again, and passes. The old read of a remote append inside a record cannot occur, because that append now waits |
 | ff4628e4, 0d414480, 7e93befa: scenarios start by idle CPU time | As strict: each scenario runs, with the same verdicts, and its timeout starts after the wait. The host is less loaded, so races that need a preemption get fewer chances |
 | a48bd654: 35 ms in `two_lagging_voters_add_one_flush_…` | Looser: the medians are 10 to 20 ms, so three more flushes of 4 ms would pass, where the old limit was 20 ms. That one followed the median's noise. The lower quartile, at 9 to 19 ms, now has a limit of 22 ms as well |
-| A directory's rename whose own commit fails | `K40_directory_rename_ignores_failed_commit` covers it again, with a store that exceeds a quota, in a plain, a moved and a linked file |
+| A directory's rename whose own commit fails | `K40_directory_rename_ignores_failed_commit` covers it again, with a store that exceeds a quota, in a plain, a moved and a linked file. It was not run without the fix |
 
 The same reviewer read these later changes.
 
@@ -177,4 +177,4 @@ The same reviewer read these later changes.
 | 5397f415: the tests of TTLs use a mount that caches attributes | As strict for that setting. The default mount has part of the cases, and the late reply also meets a killed worker |
 | d145a21c: niced processes count as idle | It changes no verdict |
 | 17fb6903: the audit accepts `the cluster is full` above 85% | Sound: waiting or refused writes still fail |
-| 17fb6903: the ballast shrinks beside a large reserve | Too loose as committed: the reserve is the cluster's own figure and had no upper limit, so a fault that inflates it would excuse itself. The seeds needed 17%, and a limit of 20% was proposed |
+| 17fb6903: the ballast shrinks beside a large reserve | Too loose as committed: the reserve is the cluster's own figure and had no upper limit, so a fault that inflates it would excuse itself. The seeds needed 17%, and a limit of 20% was proposed; ba2c57fd does not have it |

@@ -69,3 +69,9 @@ It was followed with the Debian package, in a Debian 12 container with systemd, 
 `tests/applications/upgrade.py` trained throughout, in its own mount namespace: 272 checkpoints in 511 s, no error, and the reference's weights. Checkpoints were 0.72 s apart, and once 10 s; the host's load was 130 to 200, and that interval was not traced.
 
 A node's restart took about 16 s under the fault test's load, and 5 s on an idle cluster.
+
+## The recorded history
+
+The first run of `fault-test run upgrades` found [K441](bugs/K441-rename-mistakes-moved-link-for-two.md). With its fix, 268,835 operations had no error and no violation, and the longest took 2.5 s.
+That run counted 1.5 GB as repaired. The counter includes rebalancing, and this workload replaces the cluster's data about every minute, so a node that gets no new column for 16 s may fall far enough behind.
+That was not confirmed. Under the light load of the end-to-end test, an upgrade repairs nothing.

@@ -16,6 +16,8 @@ const FILL_PERCENTAGE: u64 = 85;
 const MAX_FILL_PERCENTAGE: u64 = 90;
 /// The same holds with less than this available, because tiny zones can raise the reserve above a tenth.
 const MIN_AVAILABLE_PERCENTAGE: u64 = 3;
+/// Tiny zones explain no larger reserve.
+const MAX_RESERVE_PERCENTAGE: u64 = 20;
 const DELETION_DELAY_MS: u64 = 20_000;
 
 impl Model {
@@ -29,8 +31,9 @@ impl Model {
             let (start_ms, usage) = (application.get_time_ms(), client.cluster().get_usage());
             // No file is deleted because a node is lost, unless the others have no space.
             let get_bytes = |percentage| usage.capacity_bytes * percentage / 100;
-            let is_reserve_large = usage.reserved_bytes
-                > get_bytes(100 - MAX_FILL_PERCENTAGE - MIN_AVAILABLE_PERCENTAGE);
+            let is_reserve_large = usage.reserved_bytes <= get_bytes(MAX_RESERVE_PERCENTAGE)
+                && usage.reserved_bytes
+                    > get_bytes(100 - MAX_FILL_PERCENTAGE - MIN_AVAILABLE_PERCENTAGE);
             let meets_reserve =
                 is_reserve_large && usage.available_bytes() < get_bytes(MIN_AVAILABLE_PERCENTAGE);
             overflow_time_ms

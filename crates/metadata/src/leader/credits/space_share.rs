@@ -7,7 +7,8 @@ use shinglefs_protocol::{
 };
 
 /// Within this fraction of the capacity, the cleaner is not trusted to turn garbage into zones. Credit is
-/// then granted only against segments that are writable.
+/// then granted only against segments that are writable. The margin is at least one segment for each shard,
+/// which its unwritten tails can take.
 const MARGIN_DIVISOR: u64 = 20;
 
 /// The free space as one shard sees it, without its own credit. The default has none.
@@ -25,6 +26,9 @@ pub struct SpaceShare {
     pub remote_waiting_bytes: u64,
     /// Those on this shard, as far as the others know of them.
     pub published_waiting_bytes: u64,
+    /// Whether a write on another shard waits, and this shard has no segment to itself. Unused credit must
+    /// then return, because any amount of it claims a whole segment.
+    pub is_contended: bool,
     /// The file bytes of one segment.
     pub segment_bytes: u64,
 }
@@ -47,23 +51,36 @@ impl SpaceShare {
         let segment_bytes = data_column_count as u64 * map.parameters.column_payload_bytes();
         // Writers also take borrowed zones and those of slow drives, which do not count as writable.
         let has_last_resort = usage.can_borrow_reserve || !usage.slow_drives.is_empty();
-        let writable_bytes =
-            usage.writable_segment_count.max(has_last_resort.into()) * segment_bytes;
+        let writable_count = usage.writable_segment_count.max(has_last_resort.into());
+        let shard_count = map.shards.len().max(1) as u64;
         let available_bytes = usage.get_reported_available_bytes();
-        let deliverable_bytes = available_bytes.min(
-            available_bytes.saturating_sub(usage.capacity_bytes / MARGIN_DIVISOR) + writable_bytes,
-        );
-        let unclaimed_bytes =
-            deliverable_bytes.saturating_sub(sum_others(|report| report.outstanding_credit_bytes));
-        let exclusive_bytes =
-            unclaimed_bytes.min(deliverable_bytes / map.shards.len().max(1) as u64);
+        let margin_bytes = (usage.capacity_bytes / MARGIN_DIVISOR).max(shard_count * segment_bytes);
+        let trusted_bytes = available_bytes.saturating_sub(margin_bytes);
+        let deliverable_bytes = available_bytes.min(trusted_bytes + writable_count * segment_bytes);
+        // Shards cannot share a segment. Of those that only wait, the lowest goes first.
+        let rivals = (0..)
+            .map(ShardId)
+            .zip(&usage.shards)
+            .filter(|(shard, report)| {
+                *shard != current.shard && report.outstanding_credit_bytes > 0
+                    || *shard < current.shard && report.awaited_credit_bytes > 0
+            });
+        let unclaimed_count = writable_count.saturating_sub(rivals.count() as u64);
+        let unclaimed_bytes = deliverable_bytes
+            .saturating_sub(sum_others(|report| report.outstanding_credit_bytes))
+            .min(trusted_bytes + unclaimed_count * segment_bytes);
+        let exclusive_bytes = unclaimed_bytes
+            .min(deliverable_bytes / shard_count)
+            .min(trusted_bytes / shard_count + writable_count / shard_count * segment_bytes);
+        let remote_waiting_bytes = sum_others(|report| report.awaited_credit_bytes);
         Self {
             available_bytes: (usage.capacity_bytes > 0)
                 .then(|| available_bytes.saturating_sub(growth_bytes)),
             deliverable_bytes: deliverable_bytes.saturating_sub(growth_bytes),
             unclaimed_bytes: unclaimed_bytes.saturating_sub(growth_bytes),
             exclusive_bytes: exclusive_bytes.saturating_sub(growth_bytes),
-            remote_waiting_bytes: sum_others(|report| report.awaited_credit_bytes),
+            remote_waiting_bytes,
+            is_contended: remote_waiting_bytes > 0 && exclusive_bytes < segment_bytes,
             published_waiting_bytes: published.map_or(0, |report| report.awaited_credit_bytes),
             segment_bytes,
         }
@@ -147,6 +164,7 @@ impl SpaceShare {
     pub fn find_spare_bytes(&self, claimed_bytes: u64) -> Option<u64> {
         let spare_bytes =
             (self.unclaimed_bytes).checked_sub(self.remote_waiting_bytes + claimed_bytes)?;
-        Some(spare_bytes.min(self.exclusive_bytes.saturating_sub(claimed_bytes)))
+        (!self.is_contended)
+            .then(|| spare_bytes.min(self.exclusive_bytes.saturating_sub(claimed_bytes)))
     }
 }

@@ -32,4 +32,4 @@ An ACL changes through `SetAttributes`, not `SetXattr`: that has the preconditio
 ## Tests
 
 `acls_match_local_filesystem` compares random calls of five users on two mounts with tmpfs. `copies_keep_acls` runs six programs.
-`K56_import_pax_record_with_newline` expected the narrowed mode of a lost ACL, and now expects the ACL itself.
+`imports/binary_pax_records_are_read` expected the narrowed mode of a lost ACL, and now expects the ACL itself.

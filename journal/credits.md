@@ -61,4 +61,4 @@ Nothing was measured with more mounts, or on an aged cluster. A checkpoint needs
 
 ## A remaining stall
 
-On a host with a load average above 200, `K75_exceeded_quota_fills_write_buffer` blocked the write outside the quota in 3 of 12 runs. The cause is not established; the mount logged no wait.
+On a host with a load average above 200, `quotas/waiting_writes_leave_write_buffer` blocked the write outside the quota in 3 of 12 runs. The cause is not established; the mount logged no wait.

@@ -35,7 +35,7 @@ The second row explains the unknown causes of K331 and K362: the mount could for
 
 That error needs another mount's growth, one of those fallbacks, and a write-back before the page is dropped.
 
-The first version gave it to a single mount that extended a file with `ftruncate` beside processes that followed its size (`K276_stored_zeros_after_extension_fail`, 4 of 4 runs).
+The first version gave it to a single mount that extended a file with `ftruncate` beside processes that followed its size (`mappings/stored_zeros_after_extension_commit`, 4 of 4 runs).
 A follower raised the size before the kernel had applied the reply, so the padded page stayed; a raise now drops it. In 2 of 6 runs the error remained, after a stall of 1 s, presumably of a fill that
 waited for a lock whose holder waited for that fill. A fill now neither waits nor becomes padding unless another mount has changed the file.
 
@@ -77,11 +77,11 @@ On Linux 7.3 at load averages of 20 to 80, with a development build:
 
 | Scenario | a4452cf6 | Now |
 |---|---|---|
-| `K276_truncation_zeroes_refilled_page` | 10 of 20 files lost bytes, in both runs | None in 5 runs |
-| `K330_fill_of_other_page_zeroes_base` | 2 and 1 of 1,800 records | None in 4 runs |
-| `K350_lock_hides_concurrent_append` | 70 of 100 mappings | None in 4 runs |
-| `K197_cached_append_beside_reader` | 1 of 3,031 reads | None in 2 runs |
-| `K276_write_zeroes_refilled_page`, `K331`, `K362_write_back_beside_gap_write_zeroes_record` | None in 2 runs each, so these runs show no gain | None in 4 or 5 runs |
+| `mappings/truncation_keeps_reread_page` | 10 of 20 files lost bytes, in both runs | None in 5 runs |
+| `mappings/stores_to_new_record_survive_other_page_read` | 2 and 1 of 1,800 records | None in 4 runs |
+| `locks/lock_shows_concurrent_append` | 70 of 100 mappings | None in 4 runs |
+| `appends/cached_append_beside_reader_is_consistent` | 1 of 3,031 reads | None in 2 runs |
+| `mappings/write_beyond_end_keeps_reread_page`, `K331`, `mappings/write_back_beside_gap_write_keeps_record` | None in 2 runs each, so these runs show no gain | None in 4 or 5 runs |
 | Fifth fastest of 30 gap writes after a read; also after an eviction | 17 ms; 420 ms | 0.9 ms; 11 ms |
 
 ## What remains
@@ -111,7 +111,7 @@ The cost: the kernel caches that much of files that are open for writing, instea
 ## The error under load
 
 At load averages of 200 to 400, two of the three scenarios that extend a file beside stores each got `ESTALE` from `fsync` once. Ten busy loops on one core did not reproduce it in one run.
-A paused mount did: its lease keeps a fill of the last page waiting (`K276_extension_beside_slow_fill`, 13 failed calls on 16 files). There were three causes.
+A paused mount did: its lease keeps a fill of the last page waiting (`mappings/extension_beside_slow_page_read_keeps_bytes`, 13 failed calls on 16 files). There were three causes.
 
 | Cause | Fix |
 |---|---|

@@ -60,7 +60,7 @@ A request in progress can need a kernel lock that a waiting one holds. So the fi
 
 | Wrong guess | Symptom | Correction |
 |---|---|---|
-| `KernelConfig::capabilities` returns all flags of `FUSE_INIT` | It hides `FUSE_INIT_EXT`, so the replayed handshake lost the upper 32 flags. The worker then cached reads that should be direct. `K40_dropped_writes_are_published` showed it | The replay sets that flag |
+| `KernelConfig::capabilities` returns all flags of `FUSE_INIT` | It hides `FUSE_INIT_EXT`, so the replayed handshake lost the upper 32 flags. The worker then cached reads that should be direct. `errors/dropped_writes_are_not_published` showed it | The replay sets that flag |
 | The record of a handle can last as long as the handle | `RELEASE` is answered before the close. A worker that was killed in between left a handle that the kernel never releases. It was found while looking for the cause of one `SIGBUS` in the test of kills: a leaked writer keeps reads of dropped bytes failing. That run had no logs, so this is not proven to be its cause | The record is removed before the reply. A resent open releases the handle that has its request id |
 | A test of that leak can use an unlinked file | It passed without the correction, because the kernel forgets the node | An `O_PATH` descriptor keeps the node |
 | A crash ends a process as a kill does | After `SIGABRT`, one worker was not replaced in 60 s, and its supervisor saw no end. By the kernel's design, a core dump first waits for all threads, also with a limit of 0, and a new worker has one that waits for its own lookup. The stacks were not captured | The worker exits in a handler of those signals, so it dumps no core |

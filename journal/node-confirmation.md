@@ -12,7 +12,7 @@ two answers for Raft, half of the seeds for a recovery, fresh answers while the 
 | Refuse only new connections | A paused node keeps its established ones, and those of its old Raft group |
 | A lease in the replies to heartbeats | Every election of the map would consume part of it, and the old voters have a map leader of their own |
 | Every node asks every node each second | Tried for K225, with 3 s, and undone: 6,320 calls a second at 80 nodes, and a short overload would stop all shards |
-| Half of the nodes suffice | Two halves both serve. `K54_half_of_nodes_miss_revocation` is that case |
+| Half of the nodes suffice | Two halves both serve. `credentials/half_of_nodes_do_not_serve_alone` is that case |
 | A majority of `seeds` | Five seeds of 80 nodes may be the destroyed voters themselves |
 | A majority of all nodes of the map | A cluster that drains and stops half of its nodes, or loses them two at a time, would stop |
 | A recovery fences first and restores afterwards | An interrupted command would leave a group that is fenced and has no successor |

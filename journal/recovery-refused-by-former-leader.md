@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model-run test of the operator's procedures, and an intermittent failure of the scenario `K28_connection_reset_makes_recovery_erase_replica`.
+A model-run test of the operator's procedures, and an intermittent failure of the scenario `recovery/connection_reset_erases_no_replica`.
 
 ## Symptom
 

@@ -50,17 +50,17 @@ A model-run review of changed tests from 15e23cc to 9a9c77e, by a reviewer who w
 | | Two tests of `dropped_writes` | As strict. Their setup now forces the drop, and a new test covers the kept write |
 | | `K143` | Sound: a short count is valid, and exactly those bytes must be committed |
 | | `K156` | Sound: an import merges a directory and deletes nothing from it. Files are compared exactly |
-| | `K138_buffered_write_replaces_later_change` | Sound: a write and then a truncation leave the written bytes. It accepts `ESTALE` in all four cases, which a change of leader permits |
+| | `coherence/buffered_write_keeps_later_change` | Sound: a write and then a truncation leave the written bytes. It accepts `ESTALE` in all four cases, which a change of leader permits |
 | | `K23`, `K56`, `K68`, `PagedMap`, `write_history` | As strict or stricter |
 | 80f5a26 | `posix::namespace` | As strict; a function moved |
 | 5349e9c to bf38db4 | The ballast shrinks above 90% | Sound: the rest of the cluster is then at its limit for `ENOSPC`. A stall of K18 that only a deletion ends goes unnoticed above 90%, and one sample without space starts the 20 s |
 | | `simulator::trash`, `simulator::cleaner`, five allocator tests | As strict or stricter. The drain now has to wait one column earlier |
-| bf38db4 to c6d7d2b | `K33`, `K54_node_misses_revocation`, `K183`, `truncation_is_remembered_for_longer_than_other_changes` | Stricter. The three scenarios fail on bf38db4 |
+| bf38db4 to c6d7d2b | `K33`, `credentials/returning_node_learns_revocation`, `K183`, `truncation_is_remembered_for_longer_than_other_changes` | Stricter. The three scenarios fail on bf38db4 |
 | | `K181` | Sound, and it fails on bf38db4. It does not notice that the descriptor's inode number changes with the restore |
 | | `is_unrepairable_trash` | Sound: only recorded damage of trash, and only if no node can take the column |
-| 0f54078 | `K32_full_racks_count_as_healthy`, two rack tests | As strict. 35b4d6b undid the change, and restored the earlier tests |
+| 0f54078 | `racks/exceeded_limit_is_not_healthy`, two rack tests | As strict. 35b4d6b undid the change, and restored the earlier tests |
 | 2f3e631 | The POSIX test of `protected_regular` | Stricter: it compares both results and the content |
-| a80a2dc | `K161_late_stores_corrupt_checkpoint` | Unchanged, but the write-back every 2 s ended its conflict during its 6 s wait. It now also runs without that wait |
+| a80a2dc | `mappings/late_stores_leave_rewritten_checkpoint` | Unchanged, but the write-back every 2 s ended its conflict during its 6 s wait. It now also runs without that wait |
 | 51aa33e | The simulator's wait for repair | Outdated: faults hit a metadata drive's second label, which scrub now reports and only an operator replaces (seeds 10200032, 10200040, 10200060). The wait accepts that one problem, for a node whose label was hit |
 
 ## Tests that were run without their fixes
@@ -74,9 +74,9 @@ A second model-run review, of 5349e9c to 04a95b5, by a reviewer who wrote none o
 | 4006173 | `K270` | As strict, but it passed 3 runs without the fix and 2 on 5349e9c; so did all 4 runs of the old version. A new simulator test takes up to 7.1 s without the fix and 50 ms with it. Since K273, the scenario checks the duration too |
 | 8451cd5, 0f0d698 | `K3` | As strict: a function moved unchanged, and two scenarios are new. Only read |
 | a268588 | `drain_waits_until_a_returned_node_has_restored_its_blocks` | Stricter: two more cases. Only read |
-| a80a2dc | `K161_write_redates_old_stores` | It failed all 5 runs without its fix, but only because the first write-back comes up to 1 s late. It now has three more, shorter rounds; three of the four fail in each run |
+| a80a2dc | `mappings/write_to_dirty_page_keeps_remote_rewrite` | It failed all 5 runs without its fix, but only because the first write-back comes up to 1 s late. It now has three more, shorter rounds; three of the four fail in each run |
 | | The two `K161_late_stores` scenarios | Each fails without its fix |
-| | `K81`, `K141_dropped_extension_breaks_mapping` | The periodic write-back can clean their pages. Both also pass without it, so it hides no failure. They were not run without their fixes |
+| | `K81`, `quotas/accepted_extension_stays_mapped` | The periodic write-back can clean their pages. Both also pass without it, so it hides no failure. They were not run without their fixes |
 | | The other scenarios with mappings | None waits between a store and the call that needs its page dirty. Only read |
 
 A third model-run review, by a reviewer who wrote neither, read the test changes of e7486e5 and 9c264e3. Those of K161, K222 and K270 are at least as strict as before. It did not run them without their fixes.
@@ -87,8 +87,8 @@ A fourth model-run review, at c6e99a0, by a reviewer who wrote none of the chang
 
 | Test | Verdict |
 |---|---|
-| `K74_change_time_moves_at_close` (c6e99a0) | Wrongly looser. A permanent hang still fails it, but it passed with all nodes paused for 205 s. A limit of 60 s without progress of the clone fails that run, passes without the pause, and still finds K74 on 2004859. The scenario now has that limit |
-| `K242_drain_drops_deleted_file_in_undecodable_codeword` (5a5a230) | As strict: its check is unchanged. On 5349e9c it failed 3 of 4 runs, and the old version 2 of 4. Its setup now retries after any error of `file-info` |
+| `times/git_sees_no_change_after_clone` (c6e99a0) | Wrongly looser. A permanent hang still fails it, but it passed with all nodes paused for 205 s. A limit of 60 s without progress of the clone fails that run, passes without the pause, and still finds K74 on 2004859. The scenario now has that limit |
+| `repair/drain_keeps_deleted_file_in_undecodable_codeword` (5a5a230) | As strict: its check is unchanged. On 5349e9c it failed 3 of 4 runs, and the old version 2 of 4. Its setup now retries after any error of `file-info` |
 | `K202`, both `K203` | New in b11cfb0 and unchanged since. Each fails on 5349e9c and passes on c6e99a0. They use only `flock`, so none covers the `fcntl` unlock whose error dfcd62c removed. The one with a lowered quota checks nothing if the write commits before that command |
 | `workload/mod.rs` | Stricter: a cause excuses an error only while it lasts, and nothing excuses `CrossesQuotaTrees`. Sound: any profile may get `ENOSPC` while it is nearly full, and `close` may report writes that were dropped for a permitted cause |
 | `workload/tenant.rs` | Stricter: one transient error is excused instead of five kinds, renames must succeed, and the trash may vanish only if zones were needed. Sound: the same rule for `close`, over the whole run |
@@ -108,13 +108,13 @@ A model-run review of a4452cf6 to 2642d2d6, by a reviewer who did not write the 
 |---|---|
 | Three `K41` scenarios with a quota | Unchanged, but `write` now fails itself, so no deferred error arises. Only the simulator still rewrites a file after a drop |
 | `K40_directory_rename_ignores_lost_writes` | The same. No scenario has a directory's rename whose own commit fails |
-| `K104`, `K139`, `K42_read_after_dropped_writes`, three more `K40` | They no longer reach a drop. `K40_dropped_writes_are_published` and the ported `K42` scenarios replace them. The former has no call that must succeed, so the fence of its lost lock could also cause its `EIO` |
+| `K104`, `K139`, `errors/read_returns_accepted_writes`, three more `K40` | They no longer reach a drop. `errors/dropped_writes_are_not_published` and the ported `K42` scenarios replace them. The former has no call that must succeed, so the fence of its lost lock could also cause its `EIO` |
 | `K141_lock_of_reader`, `K173`, `K186`, `K201`, `refused_write_stays_visible_and_commits_once_it_fits` | Sound: no accepted write is refused. The scenarios now demand that it commits; the simulator test is gone |
 | `simulator::dropped_writes` | The same assertions, but the drop is injected into the client instead of caused by a shard |
 | `K137`, `K283`, `K310` | Sound: the second writer now waits for the first, so their old interleavings cannot occur. The content checks are unchanged. `K137` has 130 s instead of 70 s, for the end of a session |
 | `late_writes`, now `range_leases` | Sound: an isolated holder gets `ESTALE` in two cases that succeeded, because the conflicting call now outlasts its session. Only `K137` heals a partition while a recall waits |
 | `K291` | Looser. It cuts off two of five voters instead of the elected leader, so it reaches its trigger only if one of them wins |
-| `K274_idle_shards_each_hold_a_segment` | Looser, with the promise: it demands what `statfs` showed less one segment, and at least 40% of the capacity instead of 75% |
+| `space/statfs_counts_segments_of_idle_shards` | Looser, with the promise: it demands what `statfs` showed less one segment, and at least 40% of the capacity instead of 75% |
 | Seven allocator tests of `ENOSPC` | Sound: a writer now waits for a slow cleaner, which `admission.rs` checks. Nothing bounds that wait |
 | `rack_full_of_garbage_starts_cleaner_and_delays_writers` | Narrower: its racks are now equal, so garbage in the smallest of unequal racks is not covered |
 | `unnamed_files_join_a_later_tree_and_keep_its_inode_limit` | Narrower: the creation now fails, and a link above the limit is tried only across shards |
@@ -130,11 +130,11 @@ The same reviewer read these. The gaps in the coverage of K40 and K41, the marke
 
 | Test | Verdict |
 |---|---|
-| `K236_changed_addresses_block_map_leader` | Accepts a regression: the cluster had to serve unaided, and now needs the new addresses in `seeds` |
-| `K276_extension_zeroes_refilled_page` | Accepts a regression: `fsync` may return `ESTALE` in any number of rounds. Lost bytes still fail |
-| `K3_two_former_hosts_undo_rename` | Its named stall skips the check of the rename |
-| `K75_exceeded_quota_fills_write_buffer` | Has a marker again |
-| `K124_old_plan_accepts_new_loss` | Keeps its assertions. Its new setup was not run without its fix |
+| `voters/map_leader_serves_after_changed_addresses` | Accepts a regression: the cluster had to serve unaided, and now needs the new addresses in `seeds` |
+| `mappings/extension_keeps_reread_page` | Accepts a regression: `fsync` may return `ESTALE` in any number of rounds. Lost bytes still fail |
+| `voters/rename_survives_two_former_hosts` | Its named stall skips the check of the rename |
+| `quotas/waiting_writes_leave_write_buffer` | Has a marker again |
+| `recovery/old_plan_accepts_no_new_loss` | Keeps its assertions. Its new setup was not run without its fix |
 
 ## Changes with the rejoin state machine, the end lease and the metadata copies
 
@@ -143,7 +143,7 @@ Reviewed by reading the diff from 715c6151 to c417ddeb, by a model that did not 
 | Test | Verdict |
 |---|---|
 | The two power-cut tests of `lost_state.rs` and `metadata_drives.rs` | Stricter: they waited for the removed timeout, and now require a restart within 5 and 20 s |
-| `K405_spill_file_has_cleartext` | As strict. It now also writes, because a read alone no longer creates the file that it inspects |
+| `mappings/spill_file_is_encrypted` | As strict. It now also writes, because a read alone no longer creates the file that it inspects |
 | `accepted_write_commits_after_its_quota_is_lowered` | As strict. It lost its append group, and still asserts that the write is uncommitted when the quota falls |
 | `write_waits_for_a_close_that_it_has_overtaken` | Stricter: the release is 20 s late instead of 150 ms |
 | `shards_agree_again_after_one_has_lost_changes_that_span_both` | As strict. It damages the copies that a new cluster now has |
@@ -153,7 +153,7 @@ Reviewed by reading the diff from 715c6151 to c417ddeb, by a model that did not 
 A second model read the later changes. It found two not as strict. The monitoring test's unbounded retry is now a wait of 5 s, only after the map leader's death.
 `two_lagging_voters_add_one_flush_…` has a limit of 35 ms instead of twice its baseline, which varied from 10 to 19 ms with the timing. The changes of K56, K128, K303, `read_errors.rs` and `seeds.rs` keep their assertions.
 
-`K401_untraceable_holder_stores_after_lost_lock` failed one of four runs under load, also with 715c6151. Its last store raced with the holders' exits, and a mount without `CAP_SYS_PTRACE` fences
+`locks/lost_lock_fences_untraceable_holder` failed one of four runs under load, also with 715c6151. Its last store raced with the holders' exits, and a mount without `CAP_SYS_PTRACE` fences
 every process that it cannot inspect until then. That variant now waits for the fence to end. Nobody else has reviewed this change.
 
 ## Waits, limits and the admission of scenarios, up to 7d834c5e
@@ -162,11 +162,11 @@ A model-run review, by a reviewer who wrote none of the changes.
 
 | Change | Verdict |
 |---|---|
-| c2972cdd: `K401_untraceable_holder_stores_after_lost_lock` waits for the end of the fence | Sound. The manual lets such a mount fence every process that it cannot inspect while a holder lives. The holders' stores are checked before the wait, a fence of over 30 s fails, and `K182` itself does not wait. Only read |
+| c2972cdd: `locks/lost_lock_fences_untraceable_holder` waits for the end of the fence | Sound. The manual lets such a mount fence every process that it cannot inspect while a holder lives. The holders' stores are checked before the wait, a fence of over 30 s fails, and `K182` itself does not wait. Only read |
 | 32e9deda: `appended_records` replaces `append_groups` | Stricter in its cases, but a read beside an open record got 10 s instead of 1 s, which would accept the 3 s stall of K174. It has 1 s again, and passes. The old read of a remote append inside a record cannot occur, because that append now waits |
 | ff4628e4, 0d414480, 7e93befa: scenarios start by idle CPU time | As strict: each scenario runs, with the same verdicts, and its timeout starts after the wait. The host is less loaded, so races that need a preemption get fewer chances |
 | a48bd654: 35 ms in `two_lagging_voters_add_one_flush_…` | Looser: the medians are 10 to 20 ms, so three more flushes of 4 ms would pass, where the old limit was 20 ms. That one followed the median's noise. The lower quartile, at 9 to 19 ms, now has a limit of 22 ms as well |
-| A directory's rename whose own commit fails | `K40_directory_rename_ignores_failed_commit` covers it again, with a store that exceeds a quota, in a plain, a moved and a linked file. It was not run without the fix |
+| A directory's rename whose own commit fails | `errors/directory_rename_fails_after_failed_commit` covers it again, with a store that exceeds a quota, in a plain, a moved and a linked file. It was not run without the fix |
 
 The same reviewer read these later changes.
 

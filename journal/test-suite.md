@@ -3,7 +3,7 @@
 ## Markers
 
 62 scenarios were marked as expected failures. Any exit status but 0 satisfied the marker, and 49 of them could also pass, so no result failed them.
-One run of a4452cf6 showed the cost: `K3_two_former_hosts_undo_rename` ended in a `TimeoutError` and counted as its bug.
+One run of a4452cf6 showed the cost: `voters/rename_survives_two_former_hosts` ended in a `TimeoutError` and counted as its bug.
 
 A marker now names its violation with a regular expression. Each violation is printed on its own line, and all must match.
 A race keeps a marker that also accepts a pass. Repeating such a scenario until the race occurs was rejected: 10 of the 49 did not show theirs in that run, and a repetition has no bound.
@@ -41,9 +41,9 @@ Two had failed in that run, `adding_draining_and_removing_nodes_…` and `light_
 
 | Scenario | Cause | Change |
 |---|---|---|
-| `K303_reused_addresses_fail_reads` | It took a voter of the map and two of the shard as three nodes. After voters had moved, two could be the same node, which then got another's address. Logs of four runs showed shared voters in 19 of 23 rounds | It chooses three distinct nodes, and the same ones as before while the groups are disjoint |
+| `faults/reads_succeed_after_swapped_addresses` | It took a voter of the map and two of the shard as three nodes. After voters had moved, two could be the same node, which then got another's address. Logs of four runs showed shared voters in 19 of 23 rounds | It chooses three distinct nodes, and the same ones as before while the groups are disjoint |
 | `recall_passes_waiting_readahead` | A read completed that should wait for a paused mount. Not reproduced in 12 runs. The probable cause: `kill` returns before the threads stop | The harness waits until they have stopped |
-| `K174_append_group_stalls` | The product: K174 | |
+| `appends/unknown_callers_do_not_stall` | The product: K174 | |
 
 ## The byte model
 

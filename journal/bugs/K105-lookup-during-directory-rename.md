@@ -32,4 +32,4 @@ One loopback call after such a lookup.
 
 ## Tests
 
-`K105_stat_during_directory_rename.py`.
+`names/stat_during_directory_move_keeps_paths.py`.

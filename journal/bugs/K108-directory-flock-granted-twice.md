@@ -22,4 +22,4 @@ Such a caller waits 0.5 s, unless `/proc` shows that it is in a rename.
 
 ## Tests
 
-`K108_directory_flock_granted_twice.py` and `parent_and_lock_follow_moved_directory`.
+`locks/directory_flock_is_exclusive_after_rename.py` and `parent_and_lock_follow_moved_directory`.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`K109_estale_in_pid_namespace.py`.
+`names/unknown_caller_opens_below_renamed_directory.py`.

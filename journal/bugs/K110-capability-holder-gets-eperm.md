@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`K110_capability_holder_gets_eperm.py` and `capabilities_apply_after_change_of_owner`.
+`permissions/capabilities_apply_after_remote_chown.py` and `capabilities_apply_after_change_of_owner`.

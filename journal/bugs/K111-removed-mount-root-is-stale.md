@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`K111_removed_subdirectory_root_is_stale.py`.
+`names/removed_subdirectory_root_answers_calls.py`.

@@ -26,4 +26,4 @@ After a power cut the shards elect their leaders after the map, not beside it. A
 
 ## Tests
 
-`removed_replicas_form_no_second_group`, `tombstones_survive_reclamation_and_crashes` and `tests/regressions/run -k K113_`.
+`removed_replicas_form_no_second_group`, `tombstones_survive_reclamation_and_crashes` and `tests/regressions/run -m K113`.

@@ -22,4 +22,4 @@ Such a read delays the append in progress.
 
 ## Tests
 
-The scenario `K13_read_eintr_without_signal`, and `appends::cached_reader_gets_no_truncated_bytes_during_appends`, which no longer accepts `EINTR`.
+The scenario `coherence/read_after_remote_truncation_is_not_interrupted`, and `appends::cached_reader_gets_no_truncated_bytes_during_appends`, which no longer accepts `EINTR`.

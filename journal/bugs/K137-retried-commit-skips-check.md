@@ -18,4 +18,4 @@ The precondition and the query for changes name the lowest version of all commit
 
 ## Test
 
-`K137_retried_commit_skips_check`.
+`coherence/retried_commit_keeps_later_rewrite`.

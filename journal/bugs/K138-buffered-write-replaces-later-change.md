@@ -20,11 +20,11 @@ For a write to a part of a page, a commit of mapped pages also logs the ranges i
 
 ## Failed attempts
 
-`ESTALE` after a growing truncation failed a correct program on a healthy cluster: `K63_truncations_stall_mapped_file`.
+`ESTALE` after a growing truncation failed a correct program on a healthy cluster: `mappings/concurrent_truncations_do_not_stall`.
 
-`ESTALE` for any written-back range that a write covers failed ranks with disjoint, unaligned ranges, which a model-run review found. A write-back omits the bytes of a write in progress, so the rest of its page may have no store. See `K138_disjoint_stores_and_writes_conflict`.
+`ESTALE` for any written-back range that a write covers failed ranks with disjoint, unaligned ranges, which a model-run review found. A write-back omits the bytes of a write in progress, so the rest of its page may have no store. See `mappings/disjoint_stores_and_writes_succeed`.
 
-Two fixes for a write that fits into a gap of joined ranges were run. Each passed `K138_write_replaces_scattered_store`, but dropped the write of a correct program, so neither was kept:
+Two fixes for a write that fits into a gap of joined ranges were run. Each passed `mappings/write_keeps_later_scattered_store`, but dropped the write of a correct program, so neither was kept:
 
 | Attempt | A write beside the stores | `msync` of 16 MiB of small integers |
 |---|---|---|
@@ -38,13 +38,13 @@ Two fixes for a write that fits into a gap of joined ranges were run. Each passe
 
 ## Why it stays open
 
-A store that repeats a byte's value leaves the same page as a store beside that byte, and the kernel reports only the page. So no mount can tell whether a write to a part of that page must yield. An error for each such overlap was the first fix of K39, and it failed writers of disjoint slices (`K39_disjoint_store_drops_late_write`).
+A store that repeats a byte's value leaves the same page as a store beside that byte, and the kernel reports only the page. So no mount can tell whether a write to a part of that page must yield. An error for each such overlap was the first fix of K39, and it failed writers of disjoint slices (`mappings/late_write_survives_disjoint_store`).
 
 Above 16 ranges, the nearest ones are joined, and a write that fits into one of their gaps still commits. A bitmap of the stores would be exact, and would add up to an eighth of the mapped data to the log. It has not been tried.
 
 ## Tests
 
-`K138_buffered_write_replaces_later_change` and `K138_partial_page_write_replaces_later_store`. `K138_write_replaces_store_of_old_value` and `K138_write_replaces_scattered_store` are expected to fail.
+`coherence/buffered_write_keeps_later_change` and `mappings/partial_page_write_keeps_later_store`. `mappings/write_keeps_later_store_of_old_value` and `mappings/write_keeps_later_scattered_store` are expected to fail.
 
 ## Settled by range leases
 

@@ -24,4 +24,4 @@ Up to 64 MiB for each mount. Each failing call writes the refused bytes again. A
 
 ## Tests
 
-`K139_later_descriptor_reads_dropped_range`, and `dropped_writes` in the simulator.
+`errors/later_descriptor_reads_no_zeros_for_dropped_range`, and `dropped_writes` in the simulator.

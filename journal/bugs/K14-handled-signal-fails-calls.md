@@ -30,4 +30,4 @@ A killed process outside the mount's pid namespace waits until the outage or the
 
 ## Tests
 
-`K14_handled_signal_fails_calls`. `K14_killed_unknown_caller_waits` and `K14_killed_caller_waits_for_directory_lock` are expected to fail.
+`signals/handled_signal_fails_no_call`. `signals/killed_unknown_caller_exits_during_outage` and `signals/killed_caller_leaves_directory_lock_queue` are expected to fail.

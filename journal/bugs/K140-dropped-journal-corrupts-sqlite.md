@@ -40,7 +40,7 @@ Without the margin, each write to a database or a zip file would take a commit. 
 
 ## Tests
 
-`K140_dropped_journal_corrupts_sqlite`, `K140_refused_journal_is_dropped_after_spill_error`, `K140_open_file_ignores_new_quota`, `K140_accepted_extension_is_refused`, `K140_overwrite_precedes_buffered_journal`, `K140_busy_log_ignores_new_quota`, `K140_lowered_quota_corrupts_exclusive_database` and `K140_unlocked_file_ignores_first_quota`. `K140_lowered_quota_refuses_extension` is expected to fail.
+`quotas/sqlite_journal_stays_intact`, `quotas/sqlite_rolls_back_without_spill_directory`, `quotas/new_quota_applies_to_open_database`, `quotas/accepted_extension_commits`, `quotas/journal_commits_with_overwrite_after_lowering`, `quotas/new_quota_keeps_busy_sqlite_log_intact`, `quotas/lowering_keeps_exclusive_database_intact` and `quotas/new_quota_applies_to_open_file`. `quotas/accepted_extension_commits_after_lowering` is expected to fail.
 
 ## Resolution
 

@@ -22,4 +22,4 @@ At first, the end of any lock dropped them, also that of a reader's shared lock.
 
 ## Tests
 
-`K141_dropped_extension_breaks_mapping` and `K141_lock_of_reader_drops_refused_writes`.
+`quotas/accepted_extension_stays_mapped` and `quotas/lock_of_reader_keeps_accepted_writes`.

@@ -24,4 +24,4 @@ If a former holder, or the parent that has forked it, has a file open with `O_RD
 
 ## Tests
 
-The `K145_*.py` scenarios and `K147_buffered_changes_under_lost_lock.py`.
+The `K145_*.py` scenarios and `locks/lost_lock_drops_only_changes_of_holders.py`.

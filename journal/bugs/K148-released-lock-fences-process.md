@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`K148_released_lock_fences_process.py`.
+`locks/released_lock_fences_nothing.py`.

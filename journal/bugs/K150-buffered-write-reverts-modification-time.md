@@ -18,4 +18,4 @@ An update says whether its time is that of a write. Such a time yields to a late
 
 ## Tests
 
-`K150_buffered_write_reverts_modification_time`.
+`times/buffered_write_keeps_later_modification_time`.

@@ -27,4 +27,4 @@ A recovery of a cluster with quotas lists the namespace once more, and again aft
 
 ## Tests
 
-`tests/regressions/run -k K158_`, `repair_takes_an_unnamed_directory_and_its_nested_tree_out_of_their_tree` and `quotas_limit_a_tree_and_a_user`.
+`tests/regressions/run -m K158`, `repair_takes_an_unnamed_directory_and_its_nested_tree_out_of_their_tree` and `quotas_limit_a_tree_and_a_user`.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`K16_rename_wins_twice_after_pause.py`.
+`names/one_rename_succeeds_after_pause.py`.

@@ -49,14 +49,14 @@ One query for each merge, and 16 bytes for each copy of a page. A page with cont
 
 The kernel reports no store, so a store before and one after another mount's change give a mount the same requests. A recall that keeps the pages would order an overwrite on a connected mount. Its other half has not been built: a shard would have to know each mapping, and delay every commit to that file for it. Without that, each choice leaves one case wrong:
 
-- A store after a truncation, to a page that was cached before it, now fails with `ESTALE`, unless an `open` or a lock lies between them (`K161_store_after_remote_truncation_is_dropped`).
-- Stores still enter a file that is overwritten in place with the bytes of their base within 3 s (`K161_stores_replace_prompt_overwrite`), or within 30 s if their mount is cut off. The first fix covered that, but dropped stores after a barrier (`K161_store_after_remote_zeroing_is_dropped`), and was undone.
+- A store after a truncation, to a page that was cached before it, now fails with `ESTALE`, unless an `open` or a lock lies between them (`mappings/store_after_remote_truncation_commits`).
+- Stores still enter a file that is overwritten in place with the bytes of their base within 3 s (`mappings/earlier_stores_keep_prompt_overwrite`), or within 30 s if their mount is cut off. The first fix covered that, but dropped stores after a barrier (`mappings/store_after_remote_zeroing_commits`), and was undone.
 
 Stores that commit promptly are still merged by value with a change that the shard has forgotten, as after a snapshot and a restart while the page was dirty. An error for those would fail every long-lived mapping that several mounts share on a busy shard. The shard knows the version of a file's last truncation (K260), but neither its range nor its mount.
 
 ## Tests
 
-`K161_late_stores_corrupt_checkpoint`, `K161_late_stores_corrupt_overwritten_checkpoint`, and `K161_write_redates_old_stores` for a `write` that reset the time of its page.
+`mappings/late_stores_leave_rewritten_checkpoint`, `mappings/late_stores_leave_overwritten_checkpoint`, and `mappings/write_to_dirty_page_keeps_remote_rewrite` for a `write` that reset the time of its page.
 
 ## Settled by range leases
 

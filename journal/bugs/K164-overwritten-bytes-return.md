@@ -22,4 +22,4 @@ Overlapping changes of different mounts no longer share a log write. Disjoint wr
 
 ## Tests
 
-`K164_overwritten_bytes_return`.
+`coherence/overwritten_bytes_stay_replaced_after_truncation`.

@@ -24,4 +24,4 @@ About 25 bytes in a request for each time, and about 8 MiB on a leader. The log 
 
 ## Test
 
-`K165_earlier_write_discards_later`.
+`coherence/later_write_replaces_earlier_one`.

@@ -22,4 +22,4 @@ Such a read takes one commit longer.
 
 ## Tests
 
-`K172_open_returns_replaced_write`.
+`coherence/open_returns_remote_rewrite_after_buffered_write`.

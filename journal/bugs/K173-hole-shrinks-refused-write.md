@@ -18,4 +18,4 @@ The last byte stays as a chunk that commits only its size; see K271.
 
 ## Tests
 
-`K173_hole_shrinks_refused_write`.
+`quotas/hole_keeps_size_of_accepted_write`.

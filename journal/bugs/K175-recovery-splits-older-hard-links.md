@@ -18,4 +18,4 @@ The names on one restored shard existed together, and so do those on all intact 
 
 ## Tests
 
-The `K175` scenario, and `K176_recovery_separates_only_lost_changes`, which recovers twice.
+The `K175` scenario, and `recovery/separates_only_lost_changes`, which recovers twice.

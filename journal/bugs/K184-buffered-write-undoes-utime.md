@@ -37,7 +37,7 @@ It also remains if the error exceeds the gap between the calls plus 50 ms. That 
 
 ## Tests
 
-`K184_buffered_write_undoes_utime`, `K184_stat_hides_later_utime`, `K184_commit_undoes_immediate_utime`, `K184_commit_undoes_recent_utime`, `K184_commit_undoes_utime_after_restart` and `K184_commit_undoes_utime_after_snapshot`. `K184_late_commit_undoes_immediate_utime` is expected to fail.
+`times/buffered_write_keeps_later_utime`, `times/stat_shows_later_utime`, `times/commit_keeps_immediate_utime`, `times/commit_keeps_recent_utime`, `times/commit_keeps_utime_after_restart` and `times/commit_keeps_utime_after_snapshot`. `times/late_commit_keeps_immediate_utime` is expected to fail.
 
 ## Settled by range leases
 

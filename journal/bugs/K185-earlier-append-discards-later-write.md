@@ -18,4 +18,4 @@ Appends have such times too, with offsets from the start of their update. The le
 
 ## Tests
 
-`K185_earlier_append_discards_later_write`.
+`coherence/later_write_replaces_earlier_append`.

@@ -22,4 +22,4 @@ Such a read takes one more request. A conflict that the next retry would find no
 
 ## Tests
 
-`K186_open_returns_replaced_refused_write`.
+`quotas/open_returns_remote_change_after_lowering`.

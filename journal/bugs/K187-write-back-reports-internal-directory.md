@@ -18,4 +18,4 @@ It opens a subdirectory of that directory.
 
 ## Tests
 
-`K187_write_back_reports_internal_directory`.
+`mappings/write_back_causes_no_inotify_event`.

@@ -25,4 +25,4 @@ old attributes would be a wrong answer. A supervisor changes nothing: the namesp
 
 ## Tests
 
-`K188_umount_command_waits_for_cluster`. `K188_unknown_umount_waits_for_cluster` is expected to fail.
+`mounts/umount_command_succeeds_during_outage`. `mounts/unknown_umount_succeeds_during_outage` is expected to fail.

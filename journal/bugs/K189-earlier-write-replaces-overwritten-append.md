@@ -18,4 +18,4 @@ The leader also stores such times if their key already has others.
 
 ## Tests
 
-`K189_earlier_write_replaces_overwritten_append`.
+`coherence/overwritten_append_replaces_earlier_write`.

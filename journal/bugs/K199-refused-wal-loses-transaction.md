@@ -18,4 +18,4 @@ That of [K198](K198-refused-log-blocks-rollback.md): the log is written under a 
 
 ## Tests
 
-`K199_wal_checkpoint_precedes_refused_log` and `K199_wal_commit_is_dropped_at_close`.
+`quotas/wal_checkpoint_keeps_database_intact` and `quotas/wal_commit_survives_close`.

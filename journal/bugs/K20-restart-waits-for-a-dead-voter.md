@@ -22,11 +22,11 @@ Two system calls on tmpfs for each log frame, and a page of memory for each node
 
 ## The wait after a power cut
 
-A shorter wait was tried, with a `peer_boot_timeout` of 10 s. `K20_power_cut_waits_for_dead_node` then passed. But with two old drives and a third voter that started 25 s late,
+A shorter wait was tried, with a `peer_boot_timeout` of 10 s. `voters/power_cut_with_dead_node_ends_promptly` then passed. But with two old drives and a third voter that started 25 s late,
 a completed `mkdir` was undone, which it was not with 3 minutes. The four running nodes have the same state in both cases, so any wait that ends the one early loses the other.
 
 That holds only while the metadata drives are the sole evidence. With [commit marks](../lost-state.md#evidence-instead-of-a-timeout) the two cases differ, so the wait is now the term timeout, and `peer_boot_timeout` has no effect.
 
 ## Tests
 
-`tests/regressions/run -k K20_` and `restart_of_all_processes_with_two_silent_nodes_needs_no_timeout`.
+`tests/regressions/run -m K20` and `restart_of_all_processes_with_two_silent_nodes_needs_no_timeout`.

@@ -23,4 +23,4 @@ which has asked half of the nodes. Drives that are new or unreadable have none.
 
 ## Tests
 
-`tests/regressions/run -k K200_`.
+`tests/regressions/run -m K200`.

@@ -20,4 +20,4 @@ That unlock still releases the lock, because a full log must not block a databas
 
 ## Tests
 
-`K203_unlock_leaves_refused_write_of_other_file` and `K203_unlock_hides_refusal_after_lowered_quota`.
+`quotas/unlock_leaves_no_refused_write` and `quotas/unlock_commits_other_file_after_lowering`.

@@ -22,4 +22,4 @@ Near a limit, each write to such a sparse file takes a commit.
 
 ## Tests
 
-`K204_accepted_write_to_hole_is_refused`, and `K204_mmap_size_disables_write_through`, which failed only in some runs.
+`quotas/accepted_write_to_hole_commits`, and `quotas/mapped_sqlite_database_stays_intact`, which failed only in some runs.

@@ -18,4 +18,4 @@ A write that has been refused under a lock is late after 5 s, so its writer gets
 
 ## Tests
 
-`K207_next_holder_replaces_refused_write`.
+`quotas/next_lock_holder_keeps_accepted_write`.

@@ -29,4 +29,4 @@ The coordinator's commit time was rejected by reasoning. A command gets its time
 
 ## Tests
 
-The `K227` scenario, and `change_is_not_lost_if_its_peer_has_applied_the_transaction`. `K176_recovery_misses_rename_in_progress` shows the loss that the failed attempt caused.
+The `K227` scenario, and `change_is_not_lost_if_its_peer_has_applied_the_transaction`. `recovery/detects_rename_in_progress` shows the loss that the failed attempt caused.

@@ -33,4 +33,4 @@ A mount reads the status of each process at its start.
 
 ## Tests
 
-The three `K23_*.py` scenarios kill a mount during such a wait. On Linux 7.3 that wait is killable, and `K23_callers_hang_without_both_processes.py` passes. So in the other two, a stand-in for the hung process keeps the mount's descriptors. They have not been run on older kernels. An earlier scenario counted the harness's launcher as a caller, so it failed in every run.
+The three `K23_*.py` scenarios kill a mount during such a wait. On Linux 7.3 that wait is killable, and `mounts/callers_end_without_both_processes.py` passes. So in the other two, a stand-in for the hung process keeps the mount's descriptors. They have not been run on older kernels. An earlier scenario counted the harness's launcher as a caller, so it failed in every run.

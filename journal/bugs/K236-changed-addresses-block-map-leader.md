@@ -18,4 +18,4 @@ The leader also announces itself to the senders of those heartbeats.
 
 ## Test
 
-`tests/regressions/scenarios/K236_changed_addresses_block_map_leader.py`.
+`tests/regressions/scenarios/voters/map_leader_serves_after_changed_addresses.py`.

@@ -22,4 +22,4 @@ After the loss of most nodes and most seeds, the survivors' `seeds` must be shor
 
 ## Test
 
-`tests/regressions/scenarios/K237_destroyed_voters_outnumber_half_of_seeds.py`.
+`tests/regressions/scenarios/voters/destroyed_voters_do_not_count_as_seeds.py`.

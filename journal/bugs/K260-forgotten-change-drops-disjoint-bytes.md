@@ -38,7 +38,7 @@ If a relocation merges the extent under a write with another mount's later one, 
 
 ## Tests
 
-`K260_forgotten_change_drops_disjoint_bytes`, `K260_forgotten_change_drops_disjoint_overwrite`, `K260_forgotten_hole_drops_disjoint_write`, and the unit tests `forgotten_write_conflicts_only_with_its_own_bytes` and `forgotten_removal_conflicts_only_with_its_own_range`. `K260_evicted_hole_drops_disjoint_write` is expected to fail.
+`coherence/paused_stores_survive_disjoint_writes`, `coherence/paused_overwrite_survives_disjoint_write`, `coherence/paused_write_survives_disjoint_hole`, and the unit tests `forgotten_write_conflicts_only_with_its_own_bytes` and `forgotten_removal_conflicts_only_with_its_own_range`. `coherence/paused_write_survives_remote_hole_and_truncations` is expected to fail.
 
 ## Settled by range leases
 

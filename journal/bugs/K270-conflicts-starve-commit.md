@@ -24,4 +24,4 @@ A conflict delays the other changes of that range by one query and one commit, a
 
 ## Tests
 
-`small_writes_of_other_mounts_do_not_starve_an_overwrite` in the simulator, and the tests of `pending_changes.rs`. `K270_conflicts_starve_commit` shows it only in some runs.
+`small_writes_of_other_mounts_do_not_starve_an_overwrite` in the simulator, and the tests of `pending_changes.rs`. `coherence/commit_succeeds_beside_remote_overwrites` shows it only in some runs.

@@ -18,4 +18,4 @@ An update has a `min_size_bytes`, which is the end of its writes unless a trunca
 
 ## Tests
 
-`K271_hole_shortens_buffered_write`.
+`coherence/remote_hole_keeps_size_of_buffered_write`.

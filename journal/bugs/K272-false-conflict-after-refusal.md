@@ -19,4 +19,4 @@ A cached write keeps its bytes until it has dropped those pages. A write-back in
 
 ## Tests
 
-`K272_false_conflict_after_refusal`.
+`quotas/stores_commit_after_refusal`.

@@ -32,7 +32,7 @@ A write also fails after a gap of 5 s between keep-alives, which a slow change o
 
 ## Tests
 
-`K273_stalled_overlapping_writes_fail` and `K273_failover_fails_overlapping_write`. In the simulator, `change_of_leader_keeps_the_order_of_overlapping_writes`, and `later_write_fails_a_writer_that_was_disconnected` for the error that must stay. `K273_failover_fails_interleaved_writes` is expected to fail.
+`coherence/overlapping_writes_survive_stalled_drives` and `coherence/overlapping_write_survives_failover`. In the simulator, `change_of_leader_keeps_the_order_of_overlapping_writes`, and `later_write_fails_a_writer_that_was_disconnected` for the error that must stay. `coherence/interleaved_writes_survive_failover` is expected to fail.
 
 ## Settled by range leases
 

@@ -62,5 +62,5 @@ the cluster was exhausted and refused credit, while the writer got one stripe of
 
 ## Tests
 
-`empty_open_segments_are_freed_for_a_writer_of_another_shard`, `less_than_a_segment_of_garbage_is_reclaimed_while_much_space_is_available`, and the scenario `K274_empty_open_segments_cause_enospc`.
-`available_bytes_exclude_the_segments_of_idle_shards` and `K274_idle_shards_each_hold_a_segment` compare what fits with what `statfs` showed. The latter used to demand 75% of the capacity. The seed was not replayed, since it reaches that state only with its own commit.
+`empty_open_segments_are_freed_for_a_writer_of_another_shard`, `less_than_a_segment_of_garbage_is_reclaimed_while_much_space_is_available`, and the scenario `space/empty_open_segments_cause_no_enospc`.
+`available_bytes_exclude_the_segments_of_idle_shards` and `space/statfs_counts_segments_of_idle_shards` compare what fits with what `statfs` showed. The latter used to demand 75% of the capacity. The seed was not replayed, since it reaches that state only with its own commit.

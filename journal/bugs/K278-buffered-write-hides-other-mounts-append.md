@@ -22,4 +22,4 @@ Until a write beyond the end commits, each read of the hole before it makes one 
 
 ## Tests
 
-`K278_buffered_write_hides_other_mounts_append`.
+`coherence/buffered_write_shows_remote_append`.

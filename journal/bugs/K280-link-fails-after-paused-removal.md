@@ -2,7 +2,7 @@
 
 ## Found by
 
-One failure of `K149_links_on_two_mounts` at a load average of 330, and a model-run test that paused the mount.
+One failure of `names/link_succeeds_beside_remote_unlinks` at a load average of 330, and a model-run test that paused the mount.
 
 ## Symptom
 
@@ -24,4 +24,4 @@ The removal of one of several links can wait for the shard of the mount's root.
 
 ## Tests
 
-`K280_link_fails_after_paused_removal`.
+`names/link_succeeds_after_paused_removal`.

@@ -18,4 +18,4 @@ Only a write that is refused under a lock does so.
 
 ## Tests
 
-`K282_overlap_drops_refused_write`.
+`quotas/accepted_write_survives_remote_overlap`.

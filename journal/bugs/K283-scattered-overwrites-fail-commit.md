@@ -18,4 +18,4 @@ A chunk with over 2,048 extents commits that many at a time, in the order of the
 
 ## Tests
 
-`K283_scattered_overwrites_fail_commit`.
+`coherence/commit_succeeds_after_scattered_overwrites`.

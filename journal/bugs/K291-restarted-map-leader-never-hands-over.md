@@ -19,4 +19,4 @@ because replaced voters that wait for days must not reach the term of the recove
 
 ## Tests
 
-`K291_restarted_map_leader_reaches_few_nodes`.
+`voters/map_leader_reaches_all_nodes_after_restart`.

@@ -18,4 +18,4 @@ A process in which a recovery has restored the map counts as having had one. Aft
 
 ## Tests
 
-`K294_recovery_waits_for_destroyed_seeds`.
+`recovery/does_not_wait_for_destroyed_seeds`.

@@ -18,4 +18,4 @@ Both leave out the voters that are divergent or have a failed drive.
 
 ## Tests
 
-`K295_maintenance_counts_faulty_voter_twice`.
+`administration/maintenance_counts_faulty_voter_once`.

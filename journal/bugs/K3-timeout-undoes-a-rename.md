@@ -30,10 +30,10 @@ Two whole nodes that are set back, two that were down at the commit, and a silen
 so that case still proceeds after the timeout, unless the [log marks](K20-restart-waits-for-a-dead-voter.md) show the old drives.
 
 Those are three faults. Waiting instead stops a cluster for good after a power cut and one fault. That was tried with a `peer_boot_timeout` of 24 h:
-`K3_two_old_drives_after_power_cut` then passed, but four intact nodes of five still served nothing when the run ended, after 60 s.
+`voters/name_survives_two_old_drives_after_power_cut` then passed, but four intact nodes of five still served nothing when the run ended, after 60 s.
 
 A model-run review returned two nodes to their former hosts, beside a third that had been down. Those three have the state of a plain restart with two dead voters, which must proceed
-([K20](K20-restart-waits-for-a-dead-voter.md)), so the generations do not help: `K3_two_former_hosts_undo_rename`.
+([K20](K20-restart-waits-for-a-dead-voter.md)), so the generations do not help: `voters/rename_survives_two_former_hosts`.
 
 Not tried: commits on four voters, with a mark on the data drives before any commit on three. It would keep a power cut with two destroyed voters automatic, but every commit would wait for the second slowest voter.
 
@@ -51,5 +51,5 @@ A rebooted replica writes one more header, as does each peer, and must reach thr
 ## Tests
 
 `two_old_drives_wait_for_the_only_voter_with_a_change`, `three_old_drives_wait_for_a_recovery`, `rejoin_is_safe_with_three_faults_and_live_with_two`,
-`tests/regressions/run -k K3_`, `no_timeout_drops_writes_that_only_late_nodes_hold`, `log_mark_of_a_former_host_does_not_vouch_for_its_old_drive`,
+`tests/regressions/run -m K3`, `no_timeout_drops_writes_that_only_late_nodes_hold`, `log_mark_of_a_former_host_does_not_vouch_for_its_old_drive`,
 `power_cut_that_destroys_two_voters_waits_for_a_recovery` and `rule_is_safe_with_old_drive_and_two_late_peers`.

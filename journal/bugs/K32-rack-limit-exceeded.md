@@ -72,4 +72,4 @@ Costs: a narrower width stores less and writes more parity (7+2: 2.9%). The loss
 ## Tests
 
 `allocator::racks`, `simulator::racks`, `move_to_rack_at_its_limit_takes_column_of_that_rack`, `drain_narrows_segment_if_rack_limit_leaves_no_node`, and the regression scenarios `K32`.
-`K32_full_racks_count_as_healthy` now assigns the racks after its writes, since no write reaches its state any more.
+`racks/exceeded_limit_is_not_healthy` now assigns the racks after its writes, since no write reaches its state any more.

@@ -22,4 +22,4 @@ Until the kernel forgets such a file, another mount's change drops more of its p
 
 ## Tests
 
-`K320_killed_truncation_leaves_stale_pages`.
+`signals/killed_truncation_invalidates_pages`.

@@ -40,8 +40,8 @@ From the code, a read of a refused write also takes a forgotten change to cover 
 
 ## Tests
 
-`K333_snapshot_drops_write_beside_stores`, `K333_forgotten_write_drops_write_behind_stores` and `snapshot_keeps_only_the_changes_of_files_with_a_write_back`.
-Without the fix, the second fails only in some runs. `K333_evicted_stores_drop_disjoint_write` is expected to fail. Only their own commits replay the seeds.
+`mappings/paused_write_survives_remote_stores_and_snapshot`, `mappings/paused_write_behind_stores_survives_remote_write` and `snapshot_keeps_only_the_changes_of_files_with_a_write_back`.
+Without the fix, the second fails only in some runs. `mappings/paused_write_survives_remote_stores_and_commits` is expected to fail. Only their own commits replay the seeds.
 
 ## Settled by range leases
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-`K59_import_resume_exceeds_quota`, in a CI run whose three imports took 0.1 s each.
+`imports/resumption_fits_quota`, in a CI run whose three imports took 0.1 s each.
 
 ## Symptom
 
@@ -28,7 +28,7 @@ An `EDQUOT` can wait up to 2 s, and such a close takes one keep-alive.
 
 ## Tests
 
-The simulator's `quota_of_a_closed_unnamed_file_is_available` and `K334_closed_temporary_file_counts`. Both fail without the fix. `K334_temporary_files_delay_other_quota` fails with that attempt.
+The simulator's `quota_of_a_closed_unnamed_file_is_available` and `quotas/closed_temporary_file_does_not_count`. Both fail without the fix. `quotas/temporary_files_delay_no_other_quota` fails with that attempt.
 
 ## Resolution
 

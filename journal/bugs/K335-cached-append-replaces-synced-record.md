@@ -22,4 +22,4 @@ One merge for such a page, if it has stores.
 
 ## Tests
 
-`K335_cached_append_replaces_synced_record`, which fails without the fix.
+`appends/cached_append_keeps_remote_record`, which fails without the fix.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`K336_restore_counts_purged_entry`, which fails without the fix.
+`trash/restore_ignores_purged_entry`, which fails without the fix.

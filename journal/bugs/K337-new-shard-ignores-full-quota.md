@@ -22,4 +22,4 @@ Such a creation is delayed meanwhile.
 
 ## Tests
 
-`K337_new_shard_ignores_full_quota`, which failed 2 of 3 runs without the fix, and none of 6 with it.
+`quotas/new_shard_keeps_full_quota`, which failed 2 of 3 runs without the fix, and none of 6 with it.

@@ -30,7 +30,7 @@ None.
 
 ## Tests
 
-`K338_clock_step_reorders_buffered_write`, whose four cases fail without the fix. `K338_reported_clock_step_drops_later_write` fails with that attempt.
+`coherence/clock_step_keeps_order_of_buffered_write`, whose four cases fail without the fix. `coherence/writes_keep_order_after_clock_step` fails with that attempt.
 
 ## Settled by range leases
 

@@ -27,4 +27,4 @@ The eviction stays pending while the link is broken, and the balancer starts no 
 
 ## Tests
 
-`tests/regressions/run -k K340_`, `eviction_moves_a_voter_to_a_node_that_has_returned` and `eviction_waits_for_a_node_with_fewer_replicas`.
+`tests/regressions/run -m K340`, `eviction_moves_a_voter_to_a_node_that_has_returned` and `eviction_waits_for_a_node_with_fewer_replicas`.

@@ -28,4 +28,4 @@ A purge above the limit still assumes 128 bytes for each item, so it can remove 
 
 ## Test
 
-`K341_restore_purges_trash_after_failover`.
+`trash/restore_after_failover_purges_nothing`.

@@ -32,8 +32,8 @@ From the code, a late append to a recovered file still commits after such an evi
 
 ## Tests
 
-`K342_late_append_follows_forgotten_truncation`, `K342_earlier_truncation_drops_append`, `K342_recovered_log_drops_append`, and the unit tests `forgotten_truncation_conflicts_with_an_append_unless_it_extends_the_file` and `forgotten_truncation_keeps_its_version_and_time`.
-`K342_evicted_truncation_drops_later_append` is expected to fail.
+`appends/paused_append_leaves_rewritten_file`, `appends/append_after_truncation_survives_snapshot`, `appends/append_succeeds_after_recovery`, and the unit tests `forgotten_truncation_conflicts_with_an_append_unless_it_extends_the_file` and `forgotten_truncation_keeps_its_version_and_time`.
+`appends/paused_append_survives_later_truncations` is expected to fail.
 
 ## Settled by range leases
 

@@ -29,4 +29,4 @@ The `K350` scenario.
 
 ## Final fix
 
-The mount counts appends. If one was buffered at any time between the request and the end of the revalidation, it queries and raises the size while it [holds the inode's lock](../last-page.md), so that no further one starts at the old size. `K350_lock_hides_concurrent_append` failed for 70 of 100 files before.
+The mount counts appends. If one was buffered at any time between the request and the end of the revalidation, it queries and raises the size while it [holds the inode's lock](../last-page.md), so that no further one starts at the old size. `locks/lock_shows_concurrent_append` failed for 70 of 100 files before.

@@ -18,7 +18,7 @@ An attempt read the exposed padding through the client, and kept the page if it 
 
 ## Tests
 
-`K352_padded_records_stall_writes`.
+`coherence/padded_records_do_not_stall`.
 
 ## Final fix
 

@@ -22,4 +22,4 @@ Another mount's append could split such a record, until the [`Record` lease](K4-
 
 ## Tests
 
-`K361_write_back_in_append_group_hangs`, which fails without the fix.
+`appends/write_back_inside_record_ends`, which fails without the fix.

@@ -32,7 +32,7 @@ The write-backs of such a page, and of up to 63 around it, merge if another moun
 
 ## Tests
 
-`K362_write_back_beside_gap_write_zeroes_record`. `K362_earlier_remote_write_loses_stores` fails with that attempt.
+`mappings/write_back_beside_gap_write_keeps_record`. `mappings/stores_commit_after_earlier_remote_write` fails with that attempt.
 
 ## Final fix
 

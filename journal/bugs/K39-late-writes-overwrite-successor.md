@@ -34,7 +34,7 @@ Failing a prompt write for an earlier leader's truncation also failed writes tha
 
 Rejected in design: a condition only under a later session misses partitions below 30 s. One on the whole file's version fails ranks that write disjoint slices. One on extents cannot see a truncation, and fails after cleaning.
 
-Rounding an append's range to pages overflowed, which a model-run test of the mount found; see `K39_store_drops_late_append`.
+Rounding an append's range to pages overflowed, which a model-run test of the mount found; see `appends/late_append_survives_store_to_header`.
 
 ## Cost
 

@@ -6,4 +6,4 @@ The node now resolves a burst's directory from its inode, and ends the path at t
 
 Showing only inode numbers would have made the dashboard useless for shared trees. Checking the mount's path from the top needs `LookUp`, whose lease would delay changes of those directories.
 
-Test: `K408_status_page_hides_private_paths`.
+Test: `administration/status_page_hides_private_paths`.

@@ -17,4 +17,4 @@ A `/run` on a disk with the boot id in the mark was rejected without a test. Eac
 
 ## Tests
 
-`K409_log_marks_resist_other_users` and the tests of `mark_file.rs`.
+`voters/log_marks_resist_other_users` and the tests of `mark_file.rs`.

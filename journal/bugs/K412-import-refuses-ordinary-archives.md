@@ -24,4 +24,4 @@ These differences remain on purpose:
 
 ## Test
 
-`K412_import_reads_header_fields_as_gnu_tar`.
+`imports/header_fields_match_gnu_tar`.

@@ -21,7 +21,7 @@ The mount first invalidates the attributes, so that the kernel passes this size 
 
 ## Failed attempts
 
-The first version left `fstat` alone. `K38_databases_beside_filling_quota` then corrupted SQLite in 13 of 16 concurrent runs. The likely path: after a failed `fsync` of its journal,
+The first version left `fstat` alone. `quotas/databases_stay_intact_beside_filling_quota` then corrupted SQLite in 13 of 16 concurrent runs. The likely path: after a failed `fsync` of its journal,
 SQLite took the size 0 for an empty journal, rolled nothing back, and kept its changed pages.
 
 Giving every unknown caller the larger size made `cp` add zeros, and gave `SIGBUS` to readers that mapped the file.

@@ -26,4 +26,4 @@ That also replaces the version of the last merge.
 
 ## Tests
 
-`K480_joined_extents_hide_remote_store` reports all four of its violations on 7d834c5e.
+`mappings/remote_store_is_visible_after_joined_extents` reports all four of its violations on 7d834c5e.

@@ -21,4 +21,4 @@ A fill that has preceded the kernel's copy can count as a refill too, since no r
 
 ## Tests
 
-`K482_refilled_page_replaces_cached_write` fails on b064f5e3.
+`mappings/cached_write_survives_reread_page` fails on b064f5e3.

@@ -24,4 +24,4 @@ Each directory of a path costs a `LOOKUP` and a `GETATTR` to the mount, but no f
 
 ## Tests
 
-`K5_old_directory_name_resolves.py`.
+`names/old_directory_name_is_gone_for_starved_thread.py`.

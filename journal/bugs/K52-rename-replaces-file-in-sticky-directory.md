@@ -22,4 +22,4 @@ One lookup for each such name, which a lease usually answers.
 
 ## Tests
 
-`K52_rename_replaces_file_in_sticky_directory.py` and `rename_replaces_only_expected_target`.
+`permissions/sticky_directory_protects_remote_file.py` and `rename_replaces_only_expected_target`.

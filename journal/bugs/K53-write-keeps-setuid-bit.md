@@ -22,4 +22,4 @@ That `chmod` waits for a commit. A write that is still buffered when another mou
 
 ## Tests
 
-`K53_write_keeps_setuid_bit.py`, and `permissions::unprivileged_changes_clear_bits_that_other_mount_set` in the POSIX tests.
+`permissions/write_clears_later_setuid.py`, and `permissions::unprivileged_changes_clear_bits_that_other_mount_set` in the POSIX tests.

@@ -23,4 +23,4 @@ One more lookup and mutation for each directory.
 
 ## Tests
 
-`tests/regressions/run -k K55_`. Each of these scenarios fails on 2004859. The scenario of K97 covers a directory whose member is refused.
+`tests/regressions/run -m K55`. Each of these scenarios fails on 2004859. The scenario of K97 covers a directory whose member is refused.

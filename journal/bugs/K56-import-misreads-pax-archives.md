@@ -28,4 +28,4 @@ About 300 lines that the library used to provide.
 
 ## Tests
 
-`tests/regressions/run -k K56_`. Each of these scenarios fails on 2004859. One imports a tree from eight combinations of writer and format.
+`tests/regressions/run -m K56`. Each of these scenarios fails on 2004859. One imports a tree from eight combinations of writer and format.

@@ -24,4 +24,4 @@ One more lookup and one more mutation for each file. A repeated import of an arc
 
 ## Tests
 
-`tests/regressions/run -k K57_`. Each of these scenarios fails on 2004859.
+`tests/regressions/run -m K57`. Each of these scenarios fails on 2004859.

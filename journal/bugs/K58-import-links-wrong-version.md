@@ -29,4 +29,4 @@ The links to one target are created one after another. See also [K57](K57-import
 
 ## Tests
 
-`tests/regressions/run -k K58_`. Each of these scenarios fails on 2004859. One compares 40 seeded, interrupted archives with `tar -x`.
+`tests/regressions/run -m K58`. Each of these scenarios fails on 2004859. One compares 40 seeded, interrupted archives with `tar -x`.

@@ -24,4 +24,4 @@ See [K57](K57-import-swaps-contents.md).
 
 ## Tests
 
-`tests/regressions/run -k K59_`. Each of these scenarios fails on 2004859.
+`tests/regressions/run -m K59`. Each of these scenarios fails on 2004859.

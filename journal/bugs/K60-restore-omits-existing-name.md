@@ -22,4 +22,4 @@ A restore beside a job that replaces files by `rename` names those too.
 
 ## Tests
 
-`tests/regressions/run -k K60_`, which fails on 2004859, and `restore_names_ambiguous_removals_and_undoes_them_on_request`.
+`tests/regressions/run -m K60`, which fails on 2004859, and `restore_names_ambiguous_removals_and_undoes_them_on_request`.

@@ -30,4 +30,4 @@ A directory in which a job was writing needs a second command. The restore reads
 
 ## Tests
 
-`tests/regressions/run -k K61_`, which fails on 2004859, and `restore_names_ambiguous_removals_and_undoes_them_on_request`.
+`tests/regressions/run -m K61`, which fails on 2004859, and `restore_names_ambiguous_removals_and_undoes_them_on_request`.

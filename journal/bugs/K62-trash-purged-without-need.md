@@ -25,4 +25,4 @@ Items can outlive the retention: by an hour after an election, and by up to the 
 
 ## Tests
 
-`tests/regressions/run -k K62_`, and `forward_step_expires_nothing_early`.
+`tests/regressions/run -m K62`, and `forward_step_expires_nothing_early`.

@@ -20,7 +20,7 @@ Callers outside its pid namespace have no thread id. But a rename holds its sour
 
 ## Why it stays open
 
-In an unreachable directory, an unknown caller still gets the node of a FIFO or socket, and of a name whose open has just failed with `ESTALE`. The second lookup of its rename is the same request as that of an `open`. With an alias, that open would get a second pipe, because the kernel opens a FIFO without a request, or would fail again. `K65_detached_mount_wins_rename_of_fifo.py` shows the case.
+In an unreachable directory, an unknown caller still gets the node of a FIFO or socket, and of a name whose open has just failed with `ESTALE`. The second lookup of its rename is the same request as that of an `open`. With an alias, that open would get a second pipe, because the kernel opens a FIFO without a request, or would fail again. `names/one_rename_of_fifo_succeeds_beside_detached_mount.py` shows the case.
 
 ## Cost
 

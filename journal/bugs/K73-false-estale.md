@@ -20,7 +20,7 @@ For an unknown caller, a hard link that its mount had removed passed for the sou
 
 ## Why it stays open
 
-A caller outside the mount's pid namespace that needs a supplementary group gets `ESTALE` if its create loses twice. The kernel checks no permission after a successful `CREATE`, and repeats an open only once. The request names at most the directory's group, from Linux 6.3 on. So the mount could only open the file for a caller who may lack the permission. It cannot answer the repetition with the file of the first attempt, because that lookup looks like any other caller's. `K73_o_creat_estale_in_pid_namespace.py` shows the case.
+A caller outside the mount's pid namespace that needs a supplementary group gets `ESTALE` if its create loses twice. The kernel checks no permission after a successful `CREATE`, and repeats an open only once. The request names at most the directory's group, from Linux 6.3 on. So the mount could only open the file for a caller who may lack the permission. It cannot answer the repetition with the file of the first attempt, because that lookup looks like any other caller's. `names/o_creat_of_unknown_caller_uses_its_groups.py` shows the case.
 
 ## Cost
 

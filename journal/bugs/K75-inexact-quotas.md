@@ -37,15 +37,15 @@ Model-run tests of tenants and of the operator's tools.
 
 ## Why it stays open
 
-Until its search ends, a file counts for its old tree. Waiting before a refusal removed the false `EDQUOT` only where a search takes under 2 s, and one reads all entries of the cluster. It does not stop the file's new tree from accepting writes above its quota meanwhile (`K75_quota_is_exceeded_after_link_removal`): that tree is unknown until then, so every write under any quota would have to wait.
+Until its search ends, a file counts for its old tree. Waiting before a refusal removed the false `EDQUOT` only where a search takes under 2 s, and one reads all entries of the cluster. It does not stop the file's new tree from accepting writes above its quota meanwhile (`quotas/limit_holds_after_link_removal`): that tree is unknown until then, so every write under any quota would have to wait.
 
-While a shard has no leader, a refusal waits for its usage. Enough such writes fill their mount's buffer (`K75_exceeded_quota_fills_write_buffer`, which passes with a buffer of four times the size). One such creation stops the mount's mutations on its shard after 4,096 more (`K75_exceeded_quota_fills_mutation_window`).
+While a shard has no leader, a refusal waits for its usage. Enough such writes fill their mount's buffer (`quotas/waiting_writes_leave_write_buffer`, which passes with a buffer of four times the size). One such creation stops the mount's mutations on its shard after 4,096 more (`quotas/waiting_creation_blocks_no_other_mutation`).
 
 A file that an earlier release left in a wrong tree stays there until `metadata recover --accept-loss` runs, which restores no group that has a quorum.
 
 ## Failed attempts
 
-Two prototypes addressed the writes above a quota after a link's removal. Each ran `K75_quota_is_exceeded_after_link_removal` five times, and removed 50 such links (a development build on a loaded machine).
+Two prototypes addressed the writes above a quota after a link's removal. Each ran `quotas/limit_holds_after_link_removal` five times, and removed 50 such links (a development build on a loaded machine).
 
 | Build | Failed runs | Time of an `unlink` |
 |---|---|---|
@@ -62,7 +62,7 @@ An `EDQUOT` takes a request to each shard, and waits while one has no leader, an
 
 ## Tests
 
-The simulator's `quotas` tests, those of the state machine, and `tests/regressions/run -k K75_`.
+The simulator's `quotas` tests, those of the state machine, and `tests/regressions/run -m K75`.
 
 ## Resolution
 
@@ -76,9 +76,9 @@ It costs a row for each such file, and a rescan after the upgrade, which can rai
 
 ## The stall that remained
 
-`K75_exceeded_quota_fills_write_buffer` still blocked in 3 of 12 runs, and in 1 of 6 later ones. The first guess was the shard's share of the free space, against which waiting writes count.
+`quotas/waiting_writes_leave_write_buffer` still blocked in 3 of 12 runs, and in 1 of 6 later ones. The first guess was the shard's share of the free space, against which waiting writes count.
 But the blocked call was in the mount: its 64 writes of 1 MiB filled the 56 MiB for stalled writes, and the eight that were spilled filled the 8 MiB into which spilled writes are loaded. They held that while they waited for credit.
-The other file's write needed it only if it missed the fast path. A write through the page cache always does, and `K75_waiting_writes_leave_memory_for_other_files` failed in both runs before the fix.
+The other file's write needed it only if it missed the fast path. A write through the page cache always does, and `quotas/waiting_writes_leave_memory_for_other_files` failed in both runs before the fix.
 
 A spilled write now takes its credit first, and is loaded from a budget whose holders wait only for the write buffer. Write-backs of mapped pages, and the comparison of an append with its caller's memory, use a second budget.
 

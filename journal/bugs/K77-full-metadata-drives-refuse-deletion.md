@@ -39,5 +39,5 @@ A cluster of 2004859 with 64 shards on five metadata drives of 64 MiB was upgrad
 
 ## Tests
 
-`tests/regressions/run -k K77_`, `logs_of_the_most_replicas_that_a_drive_accepts_never_fill_it` and `shards_are_added_to_live_cluster`.
+`tests/regressions/run -m K77`, `logs_of_the_most_replicas_that_a_drive_accepts_never_fill_it` and `shards_are_added_to_live_cluster`.
 `small_snapshots_of_replicas_above_the_limit_leave_space_for_commands` is the expected failure for the rest.

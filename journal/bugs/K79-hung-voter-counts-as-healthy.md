@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`tests/regressions/run -k K79_` and `follower_with_a_hung_drive_is_unhealthy_and_is_replaced`.
+`tests/regressions/run -m K79` and `follower_with_a_hung_drive_is_unhealthy_and_is_replaced`.

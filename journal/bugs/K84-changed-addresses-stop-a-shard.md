@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`tests/regressions/run -k K84_` and `voters_of_the_map_find_their_new_addresses_through_the_seeds`.
+`tests/regressions/run -m K84` and `voters_of_the_map_find_their_new_addresses_through_the_seeds`.

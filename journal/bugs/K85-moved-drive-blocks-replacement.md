@@ -22,4 +22,4 @@ The replica is copied again. If three voters' drives move at once, the group nee
 
 ## Tests
 
-`tests/regressions/run -k K85_` and `voters_whose_drives_move_to_other_nodes_are_replaced`.
+`tests/regressions/run -m K85` and `voters_whose_drives_move_to_other_nodes_are_replaced`.

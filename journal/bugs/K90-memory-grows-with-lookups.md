@@ -22,4 +22,4 @@ An evicted file loses its cached pages.
 
 ## Tests
 
-`K90_memory_grows_with_looked_up_files.py` and `eviction_is_repeated_only_after_further_growth`.
+`mounts/memory_stays_within_cap.py` and `eviction_is_repeated_only_after_further_growth`.

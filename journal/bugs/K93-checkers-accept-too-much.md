@@ -18,23 +18,23 @@ A failing check was relaxed, and the defect became a documented limit.
 
 | Item | Result |
 |---|---|
-| Reads that race with a rewrite were discarded | Restored as `K2_cached_read_returns_zeros`, which checks each read. The POSIX test checks what they leave in the cache |
-| One failing seed in 700 was accepted | `K18_repair_stalls_on_full_cluster` has that case. Some extended seeds at 85% full still fail in that way |
+| Reads that race with a rewrite were discarded | Restored as `coherence/cached_read_beside_rewrites_has_no_zeros`, which checks each read. The POSIX test checks what they leave in the cache |
+| One failing seed in 700 was accepted | `repair/completes_on_full_cluster` has that case. Some extended seeds at 85% full still fail in that way |
 | Three tests of `RWF_APPEND` were deleted | Restored as the `K1` scenarios |
-| CI ran only passing liveness seeds | `K19_writers_stall_beside_slow_nodes` has the failing case |
+| CI ran only passing liveness seeds | `faults/writers_continue_beside_paused_nodes` has the failing case |
 | Repeated faults outran the cleaner in a benchmark | No assertion was dropped; the defect is K22 |
-| A drain without a spare node no longer checked `lost_bytes` | Restored as `K11_lost_bytes_without_spare_node` |
+| A drain without a spare node no longer checked `lost_bytes` | Restored as `repair/drain_without_spare_node_loses_no_further_bytes` |
 | The audit hid wrong parity that a move had copied | Restored: the exception is deleted, since K9 is fixed |
-| A killed process got 40 s to exit; the test of handled signals was deleted | Restored: 10 s in `outage`, and `K14_handled_signal_fails_calls` |
+| A killed process got 40 s to exit; the test of handled signals was deleted | Restored: 10 s in `outage`, and `signals/handled_signal_fails_no_call` |
 | The control-plane benchmark ran without relays | Restored with K21. Its mounts still connect eight at a time, so a mass remount is not measured |
 | `EXDEV` was accepted after a root quota | Restored: it is never accepted, even during the scan |
-| The test of a late directory lookup was deleted | Restored as `K5_old_directory_name_resolves` |
-| Large appends could be split | Restored as `K4_append_is_split` |
+| The test of a late directory lookup was deleted | Restored as `names/old_directory_name_is_gone_for_starved_thread` |
+| Large appends could be split | Restored as `appends/large_append_is_whole` |
 | Reads could return `EINTR` without a signal | Restored with K13 |
 | A rename could have two winners | Restored with K65 |
 | The limits of `getcwd` and `..` left the manual | The `K6` scenarios check both |
 | Two silent nodes are not rebuilt in the grace period while space is scarce | Allowed: their data is not lost, and [maintenance.md](../../docs/maintenance.md) states the rule |
-| Thresholds of `ENOSPC` were lowered for 64 zones | 91.5% is allowed, because the reserve is larger there. Churn at 85% with a node down is restored as `K17_early_enospc_with_node_down` |
+| Thresholds of `ENOSPC` were lowered for 64 zones | 91.5% is allowed, because the reserve is larger there. Churn at 85% with a node down is restored as `space/churn_continues_with_node_down` |
 | fsx got 50 MiB of free space instead of 20 | Unchanged: it checks contents, and fails unless the cleaner runs. One run with 20 MiB passed |
 | Crashes of the cleaner, and directory exchanges, ran without the trash | Restored. Tests that time the return of space still turn it off, because it would keep that space |
 | `cleaning-*` ignored the trash's segments | Restored: they are purged before the reader with old locations reads |

@@ -26,8 +26,8 @@ A moved drive causes a burst of urgent repair, of up to its size.
 
 The columns share a host from the moment the drive is attached, before any software can act. Refusing the drive leaves the segment with one column less, and the failure of that host
 and one other still erases three: in a run of the scenario in which the new node did not use the drive, all 20 files were unreadable too.
-Only a drain before the move avoids it. `K96_moved_drive_shares_node_until_repair` shows the interval until repair, in which the move and two failures are three faults.
+Only a drain before the move avoids it. `repair/files_survive_moved_drive` shows the interval until repair, in which the move and two failures are three faults.
 
 ## Tests
 
-`repair_of_two_columns_on_one_node_is_urgent`, `K96_columns_on_one_node_get_urgent_repair`, and `survey_counts_columns_on_one_node_as_one` with `maintenance_is_refused_while_segments_have_no_redundancy`.
+`repair_of_two_columns_on_one_node_is_urgent`, `repair/columns_on_one_node_are_urgent`, and `survey_counts_columns_on_one_node_as_one` with `maintenance_is_refused_while_segments_have_no_redundancy`.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`tests/regressions/run -k K97_`. Each of these scenarios fails on 2004859.
+`tests/regressions/run -m K97`. Each of these scenarios fails on 2004859.

@@ -22,6 +22,6 @@ None.
 
 ## Tests
 
-The scenario `K99_lock_survives_failed_close`.
+The scenario `locks/failed_close_releases_lock`.
 
-The same id covers `quota list --json`, which escaped paths for a terminal before it encoded them. Only the table does that now; see `K99_quota_json_escapes_path_twice`.
+The same id covers `quota list --json`, which escaped paths for a terminal before it encoded them. Only the table does that now; see `quotas/json_has_literal_path`.

@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 import time
+import warnings
 from pathlib import Path
 
 import pytest
@@ -20,9 +21,17 @@ MAX_IDLE_SAMPLE_COUNT = 60
 MARKER = re.compile(r"# (?P<kind>Expected|Possible) violation: (?P<pattern>.+)\n")
 
 
+def get_name(script):
+    return f"{script.parent.name}/{script.stem}"
+
+
+def list_bug_ids(script):
+    return re.findall(r"^# Bug: (K\d+)$", script.read_text(), re.M)
+
+
 def list_scripts():
     """Return the slow scripts early, so that all of pytest's workers finish together."""
-    scripts = {script.stem: script for script in sorted((DIRECTORY / "scenarios").glob("*.py"))}
+    scripts = {get_name(script): script for script in sorted(DIRECTORY.glob("scenarios/*/*.py"))}
     slow_names = (DIRECTORY / "slow_scenarios.txt").read_text().split()
     slow_scripts = [scripts.pop(name) for name in slow_names if name in scripts]
     # Most slow scripts take several cores, so they do not all start together.
@@ -69,7 +78,13 @@ def judge_result(source, exit_status, output):
     return "expected failure" if exit_status == EXIT_VIOLATION and is_named else "failed"
 
 
-@pytest.mark.parametrize("script", list_scripts(), ids=lambda script: script.stem)
+def create_parameter(script):
+    with warnings.catch_warnings(action="ignore", category=pytest.PytestUnknownMarkWarning):
+        marks = [getattr(pytest.mark, bug_id) for bug_id in list_bug_ids(script)]
+    return pytest.param(script, id=get_name(script), marks=marks)
+
+
+@pytest.mark.parametrize("script", [create_parameter(script) for script in list_scripts()])
 def test_scenario(script, tmp_path):
     wait_for_idle_cores()
     # A pipe would stay open as long as any descendant of the script exists.
@@ -108,5 +123,10 @@ def test_marker_accepts_only_named_violation(kind, exit_status, output, expected
 def test_manual_lists_marked_scenarios():
     pages = (DIRECTORY.parents[1] / "docs" / name for name in ("known-issues.md", "semantics.md"))
     listed_ids = {id for page in pages for id in re.findall(r"\bK\d+\b", page.read_text())}
-    marked_scripts = [script for script in list_scripts() if script.read_text().startswith("# ")]
-    assert {script.name.partition("_")[0] for script in marked_scripts} <= listed_ids
+    for script in list_scripts():
+        if MARKER.match(script.read_text()):
+            assert listed_ids.intersection(list_bug_ids(script)), get_name(script)
+
+
+def test_each_script_has_a_directory():
+    assert list(DIRECTORY.glob("scenarios/*.py")) == []

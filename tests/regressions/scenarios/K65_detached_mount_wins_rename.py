@@ -1,8 +1,0 @@
-"""A lazily unmounted mount in its own pid namespace wins a rename that another mount has won."""
-
-import os
-
-from harness.rename_races import check_detached_mount
-from harness.scenario import run_scenario
-
-run_scenario(lambda cluster: check_detached_mount(cluster, os.mknod), nodes=5, mounts=1)

@@ -1,0 +1,10 @@
+# Bug: K274
+"""Eleven shards each hold one of the cluster's 31 segments for a file of one byte. A writer on the
+twelfth then gets ENOSPC although `statfs` has shown the space.
+
+--control writes nothing on the other shards.
+"""
+
+from harness.idle_shards import run_fill_scenario
+
+run_fill_scenario(are_files_removed=False)

@@ -7,7 +7,7 @@ The target is 2 s for the worst of 20.
 
 All figures are from `model-small` (scale model) with 64 zones per drive, 85% full and aged, with readers and churn. They are short
 single runs on a machine with a load average of 140 to 260, with the cluster's processes at a raised scheduling priority. They rank the
-changes; the recorded figures are in [performance.md](../docs/performance.md).
+changes; the recorded figures are in [performance.md](../docs/reference/performance.md).
 
 ## Roofline
 

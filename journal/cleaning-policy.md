@@ -196,7 +196,7 @@ tails of mounts, 13 in the tails of survivors, and the rest in staging and paddi
 an estimated 0.015, and exists only at this scale.
 
 On a quieter machine, `bench churn` on a new cluster with commit 6dfa8e1 then gave 2.00 in rounds 5 to 8 of skewed churn, and 1.97 in rounds 13 to 16;
-[maintenance.md](../docs/maintenance.md#cleaner) lists the rounds. Ten fills at full size took 700 s, and ended at 96.01 to 96.15%.
+[maintenance.md](../docs/internals/maintenance.md#cleaner) lists the rounds. Ten fills at full size took 700 s, and ended at 96.01 to 96.15%.
 
 ## Review of two changed space tests
 

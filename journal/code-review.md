@@ -28,7 +28,7 @@ append path, the emulator's flush, the Linux back end or TLS.
 
 ## Not fixed
 
-The first three were fixed later (`growing-files.md`, `small-operations.md`). `docs/semantics.md` states the others.
+The first three were fixed later (`growing-files.md`, `small-operations.md`). `docs/reference/semantics.md` states the others.
 
 | Deviation | Why it remains |
 |---|---|

@@ -29,7 +29,7 @@ The changes were measured only together.
 
 ## Checkpoints on more nodes
 
-[sizing.md](../docs/sizing.md#more-nodes) has the times. The machines lost up to 40% of their CPU time to other tenants, and the same cluster of 20 nodes gave medians of
+[sizing.md](../docs/operations/sizing.md#more-nodes) has the times. The machines lost up to 40% of their CPU time to other tenants, and the same cluster of 20 nodes gave medians of
 1.66 and 0.96 s. The last create, of eight serial ones on each mount, returned after 0.4 to 2.5 s, and the last `fsync` typically 0.3 to 0.6 s later at every size. No trace
 separates the machines' delays from the shard's.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-T9 to T11 compare software cost on tmpfs; `docs/performance.md` has the workloads and the results.
+T9 to T11 compare software cost on tmpfs; `docs/reference/performance.md` has the workloads and the results.
 A create took 2.8 ms and 3 ms of CPU time, against MooseFS's 1.1 ms and 0.6 ms. A checkpoint kept
 27 of 32 vCPUs busy.
 

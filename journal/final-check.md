@@ -141,7 +141,7 @@ and two winners of a race. It also found real faults of older builds, each withi
 | Commit e9ef178, before the handling of unknown calls | 485 violations by appends, and nine renames with several winners |
 | Before the merge of mapped pages | 424 violations by 206 stores, all 38 conflicting stores, and zeros in 7 of 26 series of reads beside truncations |
 
-The first checker's controls are the mutations in [fault-test.md](../docs/fault-test.md#what-it-can-detect), which were not repeated.
+The first checker's controls are the mutations in [fault-test.md](../docs/internals/fault-test.md#what-it-can-detect), which were not repeated.
 
 ## Not covered
 
@@ -170,7 +170,7 @@ spent its last 30 minutes and 96 faults on commit 3b9204e. None found a lost, ou
 | First | `ESTALE` after a session's expiry was undocumented | Documented |
 | First | A rehearsal on 20 drives of 168 zones got `ENOSPC` at 95% of the remaining capacity, and had a write amplification of 15 instead of 4 | Not repeated |
 | Second | The fill rose to 89.6% once the cold files had run out | The third check held it |
-| Second | A reader stopped at a size inside a record, which included its own mount's uncommitted append | [semantics.md](../docs/semantics.md) allows that only for `SEEK_END` |
+| Second | A reader stopped at a size inside a record, which included its own mount's uncommitted append | [semantics.md](../docs/reference/semantics.md) allows that only for `SEEK_END` |
 | Second | `rename` took 14 s without a fault. The wrong guess was a wait for a segment | A rehearsal of the third check traced it to directory moves, which held the cluster-wide lock while they waited for leases. Commit 0114240 fixes it |
 | Second | Two slow disks stalled writes and reads for 15 to 20 s. Two nodes that were cut off from the mounts stalled reads for 14 s | [partial-failures.md](partial-failures.md) |
 | Second | Simulator seeds 200303 and 202286 failed through mistakes of the injector: it chose a crash step from an empty list, and revived a dead zone as an open one. The wrong guess was that the emulator kept a dead zone's slot | Commit f552376 |

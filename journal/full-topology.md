@@ -12,7 +12,7 @@ own cores. Their processors may differ by a factor of two, and their clocks by t
 ## Checkpoints
 
 **Scale model**, scale 256: 80 storage machines of 3 cores with 23 drives of 64 zones, and 16 client machines of 8
-cores. 512 ranks used 64 mounts, readers 32 and churn 16. `docs/benchmarks.md` has the command. Each row is one run.
+cores. 512 ranks used 64 mounts, readers 32 and churn 16. `docs/reference/benchmarks.md` has the command. Each row is one run.
 
 | Run | Code | Shards | Data | Checkpoints | Worst | Median | Readers: overall, worst 10 s, p99 |
 |---|---|---|---|---|---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 T11 was missed for create, rename, unlink and small writes, and the only limit known was a model.
-The workloads are those of `docs/performance.md`: 16 Python processes on 4 mounts, drives on tmpfs,
+The workloads are those of `docs/reference/performance.md`: 16 Python processes on 4 mounts, drives on tmpfs,
 TLS and five voters. Unless stated, timings come from otherwise idle virtual machines with 32 vCPUs
 (AMD Zen 3), with a new cluster for each variant. The machines' speed drifted by about 10%, so
 variants ran alternately. [cpu-and-latency.md](cpu-and-latency.md) and

@@ -45,7 +45,7 @@ it needs no table that must change when a drive is added or lost.
 
 The price is in the last row: most triples of simultaneous drive failures lose something, where
 copysets would rarely lose much. The expected loss in bytes is equal. Two failed drives share only
-about 300 segments, so redundancy returns quickly, and by the arithmetic of `docs/durability.md` an
+about 300 segments, so redundancy returns quickly, and by the arithmetic of `docs/reference/durability.md` an
 unreadable block during that repair is ten times likelier than a third drive. Copysets do not
 reduce that risk's expected size.
 

@@ -15,7 +15,7 @@ Its replay refused creations that had been acknowledged just below the cap, so l
 
 ## Fix
 
-Each command has a rules version, which is inferred for the two releases (docs/format.md). The current estimate uses only constants: no encoded length and no `size_of`.
+Each command has a rules version, which is inferred for the two releases (docs/internals/format.md). The current estimate uses only constants: no encoded length and no `size_of`.
 
 A log of 8881a29 that 2004859 has continued must keep the results of 2004859. A replica cannot look ahead, since it may lag or have an uncommitted tail. So it keeps the
 state before the old commands, and applies them again if a command of 2004859 follows.
@@ -24,7 +24,7 @@ The other inputs of `apply` were checked by reading the whole difference between
 the quota mark of a file that is written without a link, the trash's horizon, and the trees in a vote. They now depend on the version. The cluster map's commands did not differ.
 
 2004859 may already have made replicas differ, because it replayed from different snapshots. Answers then depended on the leader. So a leader now
-[compares the voters' states](../../docs/replication.md#comparison-of-states) after each restart, and only the selected state is served. `status` and `fsck` name the other replicas.
+[compares the voters' states](../../docs/internals/replication.md#comparison-of-states) after each restart, and only the selected state is served. `status` and `fsck` name the other replicas.
 
 ## Failed attempts
 

@@ -32,7 +32,7 @@ The mount's `open` broke a write lease with `SIGIO`. It now looks for one in the
 Neither file shows the lease of a process outside the mount's pid namespace. `do_dentry_open` breaks a lease before it reaches the filesystem, and `sync_file_range` needs an open file.
 `syncfs` opens none, but since `SB_I_NO_DATA_INTEGRITY` it only wakes the flusher, so an unlock cannot wait for it. Dropping the pages instead would expose every unknown caller to the loss below.
 
-A read that still bypasses the cache loses its bytes if the page must be dropped for another reason; `docs/semantics.md` lists them. The kernel pins the buffer before it queues the request, a
+A read that still bypasses the cache loses its bytes if the page must be dropped for another reason; `docs/reference/semantics.md` lists them. The kernel pins the buffer before it queues the request, a
 write-back can clean a pinned page, and `invalidate_complete_folio2` then removes it without any request. So the mount can neither see nor delay that. An `O_DIRECT` read of another filesystem never reaches it.
 
 ## Cost

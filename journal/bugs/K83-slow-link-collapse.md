@@ -14,7 +14,7 @@ The delay of the mount's own link looked like slow drives. Hedges, decodes and r
 
 ## Fix
 
-Receivers measure how long payloads are in transfer, which shows a [saturated link](../../docs/architecture.md#a-saturated-link). Behind one, lateness causes no duplicate, and about a second's worth of bytes is in flight. Timeouts follow progress. Hedged reads total at most four cells.
+Receivers measure how long payloads are in transfer, which shows a [saturated link](../../docs/internals/architecture.md#a-saturated-link). Behind one, lateness causes no duplicate, and about a second's worth of bytes is in flight. Timeouts follow progress. Hedged reads total at most four cells.
 
 ## Failed attempts
 

@@ -33,7 +33,7 @@ A failing check was relaxed, and the defect became a documented limit.
 | Reads could return `EINTR` without a signal | Restored with K13 |
 | A rename could have two winners | Restored with K65 |
 | The limits of `getcwd` and `..` left the manual | The `K6` scenarios check both |
-| Two silent nodes are not rebuilt in the grace period while space is scarce | Allowed: their data is not lost, and [maintenance.md](../../docs/maintenance.md) states the rule |
+| Two silent nodes are not rebuilt in the grace period while space is scarce | Allowed: their data is not lost, and [maintenance.md](../../docs/internals/maintenance.md) states the rule |
 | Thresholds of `ENOSPC` were lowered for 64 zones | 91.5% is allowed, because the reserve is larger there. Churn at 85% with a node down is restored as `space/churn_continues_with_node_down` |
 | fsx got 50 MiB of free space instead of 20 | Unchanged: it checks contents, and fails unless the cleaner runs. One run with 20 MiB passed |
 | Crashes of the cleaner, and directory exchanges, ran without the trash | Restored. Tests that time the return of space still turn it off, because it would keep that space |

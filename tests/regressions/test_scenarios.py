@@ -1,4 +1,4 @@
-"""Runs each script in scenarios/ as one test. docs/testing.md describes the markers."""
+"""Runs each script in scenarios/ as one test. docs/internals/testing.md describes the markers."""
 
 import fcntl
 import os
@@ -121,7 +121,10 @@ def test_marker_accepts_only_named_violation(kind, exit_status, output, expected
 
 
 def test_manual_lists_marked_scenarios():
-    pages = (DIRECTORY.parents[1] / "docs" / name for name in ("known-issues.md", "semantics.md"))
+    pages = (
+        DIRECTORY.parents[1] / "docs" / name
+        for name in ("known-issues.md", "reference/semantics.md")
+    )
     listed_ids = {id for page in pages for id in re.findall(r"\bK\d+\b", page.read_text())}
     for script in list_scripts():
         if MARKER.match(script.read_text()):

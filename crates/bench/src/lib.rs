@@ -1,4 +1,4 @@
-//! Benchmarks and the demo; `docs/benchmarks.md` describes the methods.
+//! Benchmarks and the demo; `docs/reference/benchmarks.md` describes the methods.
 //!
 //! The commands of [`BenchCommand`] use a cluster as a user does: through the `shinglefs` command line and
 //! POSIX calls on the mounts. Only [`load`] and [`control_plane`] run client or server code.

@@ -1,7 +1,7 @@
 //! The cluster map, failure detection, space accounting, and routing of requests to Raft leaders.
 //!
 //! Every storage node runs a [`ClusterService`], and every process uses a [`ClusterClient`].
-//! docs/cluster.md describes the rules.
+//! docs/internals/cluster.md describes the rules.
 
 mod bootstrap;
 mod bursts;

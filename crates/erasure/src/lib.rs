@@ -1,4 +1,4 @@
-//! The block format and the Reed-Solomon P+Q code, as specified in `docs/format.md`.
+//! The block format and the Reed-Solomon P+Q code, as specified in `docs/internals/format.md`.
 //!
 //! Columns `0..k` of a segment hold data, column `k` holds P and column `k + 1` holds Q. Block
 //! indexes are per column, start at 0 and exclude the zone header. This crate does no I/O.

@@ -1,4 +1,4 @@
-//! Checks the block format and the code against `docs/format.md`, and their failure handling.
+//! Checks the block format and the code against `docs/internals/format.md`, and their failure handling.
 
 use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
@@ -74,7 +74,7 @@ fn compute_reference_crc(bytes: &[u8]) -> u32 {
     })
 }
 
-/// The formulas of `docs/format.md`, without the coding and CRC libraries.
+/// The formulas of `docs/internals/format.md`, without the coding and CRC libraries.
 fn encode_reference(k: usize, payload: &[u8]) -> Vec<Vec<u8>> {
     let mut payload = payload.to_vec();
     payload.resize(k * CELL_PAYLOAD_BYTES, 0);

@@ -1,4 +1,4 @@
-//! A fault test on real processes and mounts; `docs/fault-test.md` describes it.
+//! A fault test on real processes and mounts; `docs/internals/fault-test.md` describes it.
 //!
 //! The workload records a history, the checker judges it, and the driver injects faults. Only the
 //! driver knows that the filesystem is shinglefs, and it uses the command line.

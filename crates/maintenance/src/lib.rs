@@ -1,4 +1,4 @@
-//! Cleaning, rebuild, reconciliation, scrub and fsck. See `docs/maintenance.md`.
+//! Cleaning, rebuild, reconciliation, scrub and fsck. See `docs/internals/maintenance.md`.
 //!
 //! A planner runs beside each shard leader and sends tasks to workers on all nodes. Each node
 //! reconciles and scrubs its own drives.

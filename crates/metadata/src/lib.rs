@@ -1,7 +1,7 @@
 //! The metadata shards: their replicated state machine, and the service that their leaders run.
 //!
 //! [`state`] does no I/O. [`ShardLeader`] adds the soft state of one term: directory leases, open
-//! handles, pending allocations and undecided transactions. `docs/metadata.md` has the protocols.
+//! handles, pending allocations and undecided transactions. `docs/internals/metadata.md` has the protocols.
 
 mod leader;
 mod service;

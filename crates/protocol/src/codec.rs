@@ -1,6 +1,6 @@
 //! MessagePack encoding of messages and stored records.
 //!
-//! A struct is encoded as an array and an enum variant by its name. `docs/format.md` has the rules
+//! A struct is encoded as an array and an enum variant by its name. `docs/internals/format.md` has the rules
 //! for changing a stored type.
 
 use serde::Serialize;

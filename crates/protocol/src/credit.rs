@@ -1,4 +1,4 @@
-//! Credit: the bytes that a mount may accept from `write` before it asks a shard again. See `docs/metadata.md`.
+//! Credit: the bytes that a mount may accept from `write` before it asks a shard again. See `docs/internals/metadata.md`.
 //!
 //! No commit is checked against a quota or the free space. Both sides keep cumulative counters and merge
 //! them by maximum, so a message may be lost, repeated or late, and a new leader learns them from one report.

@@ -1,4 +1,4 @@
-//! Leases on directory entries, attributes and listings; `docs/metadata.md` describes the protocol.
+//! Leases on directory entries, attributes and listings; `docs/internals/metadata.md` describes the protocol.
 //!
 //! A lease is long, but a mount may use it only shortly after a *renewal*: a reply of the shard that
 //! carries all of its recalls. So a silent holder, or an earlier leader, delays a change only briefly.

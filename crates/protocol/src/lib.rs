@@ -1,6 +1,6 @@
 //! Identifiers, messages and errors that cross a process boundary or are stored on a drive.
 //!
-//! This crate does no I/O. `docs/format.md` has the rules that keep stored records readable.
+//! This crate does no I/O. `docs/internals/format.md` has the rules that keep stored records readable.
 
 pub mod acl;
 pub mod activity;

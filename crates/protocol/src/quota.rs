@@ -1,4 +1,4 @@
-//! Limits on the bytes and inodes of a directory tree or a user. See `docs/metadata.md`.
+//! Limits on the bytes and inodes of a directory tree or a user. See `docs/internals/metadata.md`.
 
 use std::collections::BTreeMap;
 use std::ops::{Add, Sub};

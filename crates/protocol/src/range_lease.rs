@@ -1,4 +1,4 @@
-//! Leases on the byte ranges of regular files; `docs/metadata.md` describes the protocol.
+//! Leases on the byte ranges of regular files; `docs/internals/metadata.md` describes the protocol.
 //!
 //! A session and the leader of one term exchange [`LeaseMessage`]s and [`LeaseEvent`]s. Both are numbered, so
 //! each takes effect once and in order, whichever request carries it. A grant lists only the ranges that it

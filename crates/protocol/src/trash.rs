@@ -1,4 +1,4 @@
-//! Removed entries and deleted inodes that can still be restored. See `docs/metadata.md`.
+//! Removed entries and deleted inodes that can still be restored. See `docs/internals/metadata.md`.
 //!
 //! Times are nanoseconds since the Unix epoch, and unique within a shard.
 

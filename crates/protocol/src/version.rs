@@ -1,4 +1,4 @@
-//! Protocol versions, and the requests of a rolling upgrade. `docs/format.md` has the rules.
+//! Protocol versions, and the requests of a rolling upgrade. `docs/internals/format.md` has the rules.
 //!
 //! One number versions the RPC framing, the messages and the rules of the state machines. A process
 //! sends and stores only what the cluster's active version defines, even if its binary has a later one.

@@ -1,7 +1,7 @@
 //! Raft groups of five voters whose log, votes and snapshots are appended to zones.
 //!
 //! A [`ReplicaHost`] owns a node's metadata drive and all replicas on it. A service implements
-//! [`StateMachine`] and uses its replicas through [`Group`]. docs/replication.md describes the rules
+//! [`StateMachine`] and uses its replicas through [`Group`]. docs/internals/replication.md describes the rules
 //! and the on-drive format.
 
 mod bootstrap;

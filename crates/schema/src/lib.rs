@@ -82,7 +82,7 @@ impl Schema {
         assert!(
             actual == expected,
             "a stored type differs from {path}, first at (line, (actual, expected)) = \
-             {difference:?}. If docs/format.md allows the change, run this test with \
+             {difference:?}. If docs/internals/format.md allows the change, run this test with \
              {UPDATE_VARIABLE}=1"
         );
     }

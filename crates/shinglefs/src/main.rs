@@ -1,4 +1,4 @@
-//! The `shinglefs` command line. `docs/configuration.md` describes the commands and their files.
+//! The `shinglefs` command line. `docs/reference/configuration.md` describes the commands and their files.
 
 mod admin;
 mod bench;

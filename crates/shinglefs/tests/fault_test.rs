@@ -1,4 +1,4 @@
-//! The quick scenario of the fault test; `docs/fault-test.md` describes it and the full matrix.
+//! The quick scenario of the fault test; `docs/internals/fault-test.md` describes it and the full matrix.
 
 use std::process::Command;
 

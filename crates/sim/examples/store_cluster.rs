@@ -1,4 +1,4 @@
-//! Writes a stored cluster and its manifest to a new directory; see `docs/format.md`.
+//! Writes a stored cluster and its manifest to a new directory; see `docs/internals/format.md`.
 //!
 //! Usage: store_cluster OUTPUT_DIRECTORY
 

@@ -1,4 +1,4 @@
-//! Writes a stored cluster whose shard has crossed its memory cap many times; see `docs/format.md`.
+//! Writes a stored cluster whose shard has crossed its memory cap many times; see `docs/internals/format.md`.
 //!
 //! Usage: store_full_shard OUTPUT_DIRECTORY [DIRECTORY_OF_A_CLUSTER_TO_CONTINUE]
 

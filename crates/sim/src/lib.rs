@@ -1,4 +1,4 @@
-//! A seeded, deterministic simulation of a whole cluster. `docs/testing.md` describes its use.
+//! A seeded, deterministic simulation of a whole cluster. `docs/internals/testing.md` describes its use.
 //!
 //! [`Cluster`] runs the production nodes and clients on one thread, and is also the fixture of the
 //! scenario tests. [`run_seed`] adds workloads, faults and checks. A violation is a panic.

@@ -1,4 +1,4 @@
-//! `shinglefs bench metadata`: load on a running cluster; `docs/sizing.md` has the figures.
+//! `shinglefs bench metadata`: load on a running cluster; `docs/operations/sizing.md` has the figures.
 //!
 //! Invariants:
 //! - Each library client has its own connections, cluster map, sessions and caches, as a mount has.

@@ -20,7 +20,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shinglefs_protocol::codec;
 
-/// Raise it for a change of a record that the previous release cannot read; see `docs/format.md`.
+/// Raise it for a change of a record that the previous release cannot read; see `docs/internals/format.md`.
 const FORMAT_VERSION: u64 = 1;
 const WORD_BYTES: usize = size_of::<u64>();
 /// A block has a power of two of these units. The file's first unit has its version.

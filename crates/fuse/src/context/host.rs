@@ -34,7 +34,7 @@ pub fn read_lock_table() -> Option<String> {
 
 /// Logs why a mount by root cannot inspect its callers, if it cannot.
 pub fn warn_of_unknown_callers() {
-    const SECTION: &str = "see \"Unknown callers\" in docs/semantics.md";
+    const SECTION: &str = "see \"Unknown callers\" in docs/reference/semantics.md";
     if !*IS_PROC_USABLE {
         tracing::warn!(
             "/proc is not that of this pid namespace, so all callers are unknown; {SECTION}"

@@ -1,4 +1,4 @@
-//! The versions of the rules by which commands are applied; see `docs/format.md`.
+//! The versions of the rules by which commands are applied; see `docs/internals/format.md`.
 //!
 //! Invariant: a command has the effect that it had in the release that logged it. The one exception
 //! is a log of 8881a29 that 2004859 has continued. That release applied the whole log by its own

@@ -1,4 +1,4 @@
-//! Fails if a message changes without a new protocol version; see `docs/format.md`.
+//! Fails if a message changes without a new protocol version; see `docs/internals/format.md`.
 
 mod listing;
 
@@ -140,7 +140,10 @@ fn wire_types_match_the_released_versions() {
             &fs::read_to_string(get_path(version)).ok()?,
         ))
     });
-    assert!(violations.is_empty(), "see docs/format.md: {violations:#?}");
+    assert!(
+        violations.is_empty(),
+        "see docs/internals/format.md: {violations:#?}"
+    );
 }
 
 #[test]

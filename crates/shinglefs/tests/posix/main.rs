@@ -1,4 +1,4 @@
-//! Tests of `docs/semantics.md` through system calls on three mounts of one local cluster.
+//! Tests of `docs/reference/semantics.md` through system calls on three mounts of one local cluster.
 //!
 //! The tests share the cluster and run one at a time, because some pause mounts or fill the drives.
 

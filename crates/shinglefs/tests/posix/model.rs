@@ -1,7 +1,7 @@
 //! Applies seeded random operations to the mounts and to a local directory, and compares every
 //! result. `POSIX_SEEDS=FIRST..END` selects other seeds.
 //!
-//! Operations come in runs on one mount. Between runs the test does only what `docs/semantics.md`
+//! Operations come in runs on one mount. Between runs the test does only what `docs/reference/semantics.md`
 //! requires for open handles: `fsync` on the previous mount and a lock on the next.
 
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! A quick fixed set of seeds. `docs/testing.md` shows how to run more.
+//! A quick fixed set of seeds. `docs/internals/testing.md` shows how to run more.
 
 use shinglefs_sim::{run_liveness_seed, run_seed};
 

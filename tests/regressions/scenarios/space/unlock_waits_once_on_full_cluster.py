@@ -12,7 +12,7 @@ from harness.files import fill_drives
 from harness.scenario import IS_CONTROL, run_scenario
 
 PAGE_COUNT = 300
-# The longest wait for space in docs/allocation.md.
+# The longest wait for space in docs/internals/allocation.md.
 MAX_WAIT_SECONDS = 60
 
 

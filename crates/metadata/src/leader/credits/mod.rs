@@ -1,4 +1,4 @@
-//! Grants and recalls the credit of mounts. See `docs/metadata.md`.
+//! Grants and recalls the credit of mounts. See `docs/internals/metadata.md`.
 //!
 //! Invariant: the table is locked after `soft_state`, and before the replicated state is read.
 

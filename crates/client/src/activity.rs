@@ -4,12 +4,12 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shinglefs_cluster::{BurstTable, ClusterClient};
 use shinglefs_protocol::activity::{
     MountActivity, MountIdentity, Operation, OperationTable, ReportActivity, WriteBurst,
 };
 use shinglefs_protocol::version::BinaryVersion;
 use shinglefs_protocol::{InodeId, Result};
+use shinglefs_routing::{BurstTable, ClusterClient};
 use shinglefs_segment::WaitLog;
 use tokio::time::{Instant, sleep};
 

@@ -19,11 +19,11 @@ pub mod write;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::Result;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::StripeAddress;
 use shinglefs_protocol::share::Requester;
+use shinglefs_routing::ClusterClient;
 use shinglefs_segment::{NeighborReader, SegmentReader, SegmentWriter};
 use shinglefs_session::{Leases, Sessions};
 

@@ -11,10 +11,10 @@ use shinglefs_protocol::{
     Address, BLOCK_SIZE_BYTES, Error, GroupId, MAX_SHARD_COUNT, NodeId, Result,
 };
 use shinglefs_replication::{VOTER_COUNT, create_replicas, initialize_group};
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::RpcClient;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::ClusterClient;
 use crate::leader::{VoterPlanner, create_refusal};
 use crate::messages::{InitializeMap, InspectNode, NodeInspection};
 

@@ -1,18 +1,14 @@
-//! The cluster map, failure detection, space accounting, and routing of requests to Raft leaders.
+//! The cluster map, failure detection and space accounting.
 //!
-//! Every storage node runs a [`ClusterService`], and every process uses a [`ClusterClient`].
+//! Every storage node runs a [`ClusterService`].
 //! docs/internals/cluster.md describes the rules.
 
 mod bootstrap;
-mod bursts;
-mod client;
 mod column_placer;
 mod config;
 mod drain_rule;
 mod heartbeat;
 mod leader;
-mod leader_watch;
-mod map_history;
 mod messages;
 mod racks;
 mod reachability;
@@ -23,8 +19,6 @@ mod upgrade;
 mod writable_nodes;
 
 pub use bootstrap::create_cluster;
-pub use bursts::BurstTable;
-pub use client::ClusterClient;
 pub use column_placer::ColumnPlacer;
 pub use config::ClusterConfig;
 pub use drain_rule::DrainRule;

@@ -1,11 +1,8 @@
 //! The RPCs that only this crate sends and serves.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::cluster::{
-    ClusterMap, ClusterParameters, DelayCause, GroupReport, LeaderHint, MetadataDriveFault,
-    ShardReport,
+    ClusterParameters, DelayCause, GroupReport, LeaderHint, MetadataDriveFault, ShardReport,
 };
 use shinglefs_protocol::cluster_update::{ClusterUpdate, TableVersion};
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
@@ -60,10 +57,6 @@ pub(crate) struct HeartbeatReply {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AnnounceLeader(pub LeaderHint);
 
-/// Asks the map leader for a map with every change that was committed before the request.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct GetCurrentMap;
-
 #[derive(Serialize, Deserialize)]
 pub struct InspectNode;
 
@@ -87,18 +80,9 @@ pub(crate) struct InitializeMap {
     pub shard_count: u16,
 }
 
-/// Like `FindLeader`, but a voter answers only once `known_leader` is replaced, or after a second.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct WaitForLeader {
-    pub group: GroupId,
-    pub known_leader: LeaderHint,
-}
-
 define_requests! {
     310: Heartbeat => HeartbeatReply, Node, Control, IS_POINT_READ;
     311: AnnounceLeader => Option<LeaderHint>, Node, Control;
     312: InspectNode => NodeInspection, Admin, Control;
     313: InitializeMap => bool, Admin, Control;
-    319: WaitForLeader => Option<LeaderHint>, Client, Control;
-    318: GetCurrentMap => Arc<ClusterMap>, Admin, Control;
 }

@@ -14,20 +14,20 @@ use shinglefs_protocol::cluster_update::{
 };
 use shinglefs_protocol::{Error, GroupId, Request, Result};
 use shinglefs_replication::{GroupSet, ReplicaHost, StateMachine};
+use shinglefs_routing::{
+    ClusterClient, GetCurrentMap, LeaderWatch, WATCH_HOLD_TIME, WaitForLeader,
+};
 use shinglefs_rpc::{Router, RpcClient};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use crate::client::WATCH_HOLD_TIME;
 use crate::leader::{self, Monitor};
-use crate::leader_watch::LeaderWatch;
 use crate::messages::{
-    AnnounceLeader, GetCurrentMap, Heartbeat, InitializeMap, InspectNode, NodeIdentity,
-    NodeInspection, NodeReport, WaitForLeader,
+    AnnounceLeader, Heartbeat, InitializeMap, InspectNode, NodeIdentity, NodeInspection, NodeReport,
 };
 use crate::state::MapState;
-use crate::{ClusterClient, ClusterConfig, heartbeat, reachability};
+use crate::{ClusterConfig, heartbeat, reachability};
 
 /// A node that has not heard from the map leader for this long sends its mounts to other nodes.
 const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(3);

@@ -15,9 +15,9 @@ use shinglefs_protocol::version::{
     ActivateVersion, BinaryVersion, GetNodeVersion, NodeVersion, VersionRange,
 };
 use shinglefs_protocol::{GroupId, NodeId, Result};
+use shinglefs_routing::WATCH_HOLD_TIME;
 use shinglefs_rpc::{Router, RpcClient};
 
-use crate::client::WATCH_HOLD_TIME;
 use crate::leader::{commit_changes, create_refusal};
 use crate::service::Context;
 use crate::state::MapChange;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::Result;
 use shinglefs_protocol::cluster::ClusterStatus;
+use shinglefs_routing::ClusterClient;
 
 use crate::policy::repair::ColumnFaults;
 use crate::policy::topology::Topology;

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::file::{DirectoryEntry, ReadDirectory};
 use shinglefs_protocol::maintenance::{
     ListColumns, ListLiveExtents, ListSegments, ListedColumn, LiveExtent, MAX_PAGE_COLUMN_COUNT,
@@ -11,6 +10,7 @@ use shinglefs_protocol::maintenance::{
 use shinglefs_protocol::segment::{GetSegment, Segment, SegmentState};
 use shinglefs_protocol::session::ShardRequest;
 use shinglefs_protocol::{DriveId, Error, FileError, InodeId, Result, SegmentId, ShardId};
+use shinglefs_routing::ClusterClient;
 
 const SHARD_TIMEOUT: Duration = Duration::from_secs(30);
 

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::Result;
 use shinglefs_protocol::quota::{
     ChangeQuota, QuotaChange, QuotaReport, RescanTrees, SynchronizeQuotas,
 };
+use shinglefs_routing::ClusterClient;
 
 use crate::query::query_shard;
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_metadata::MetadataService;
 use shinglefs_protocol::cluster::{MaintenanceReport, ShardReport};
 use shinglefs_protocol::drive::IoClass;
@@ -15,6 +14,7 @@ use shinglefs_protocol::worker::{
     RebuildColumn, ReportSuspectBlocks, ScrubBlocks, ScrubStatus, StartScrub,
 };
 use shinglefs_protocol::{DriveId, Error, NodeId, Request, Result, ShardId, codec};
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::Router;
 use shinglefs_storage::{DriveService, StorageService};
 use tokio_util::task::AbortOnDropHandle;

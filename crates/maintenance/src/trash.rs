@@ -9,7 +9,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::{Attributes, FileKind, GetExtents, Timestamp};
 use shinglefs_protocol::segment::{Extent, GetSegment};
@@ -17,6 +16,7 @@ use shinglefs_protocol::trash::{
     DescribeTrash, ListDamagedTrash, ListTrash, PurgeTrash, RestoreEntry, TrashEntry,
 };
 use shinglefs_protocol::{Error, FileError, InodeId, PARITY_COLUMN_COUNT, Result};
+use shinglefs_routing::ClusterClient;
 use shinglefs_segment::SegmentReader;
 use shinglefs_session::Sessions;
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::file::{
     CommitWrites, Conditional, CreateInode, CreateLink, RemoveEntry, RenameEntry, SetXattr,
@@ -13,6 +12,7 @@ use shinglefs_protocol::lookups::WithLookups;
 use shinglefs_protocol::session::{Mutation, RequestId, SessionRequest, ShardRequest};
 use shinglefs_protocol::{Error, GroupId, Result, ShardId};
 use shinglefs_replication::{Group, GroupSet, ReplicaHost, Verification};
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::Router;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use shinglefs_cluster::{ClusterClient, ClusterConfig, ClusterService, NodeReport};
+use shinglefs_cluster::{ClusterConfig, ClusterService, NodeReport};
 use shinglefs_environment::Environment;
 use shinglefs_maintenance::{MaintenanceConfig, MaintenanceService};
 use shinglefs_metadata::{MetadataConfig, MetadataService};
@@ -28,6 +28,7 @@ use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::{Address, Error};
 use shinglefs_recovery::{DEFAULT_COPY_PERIOD, RecoveryService};
 use shinglefs_replication::{CommitMarks, NodeRecord, ReplicaHost, ReplicationConfig};
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::{Network, Router, RpcClient, RpcServer};
 use shinglefs_storage::{DriveConfig, StorageService, register_copy_route};
 use tokio::task::JoinSet;

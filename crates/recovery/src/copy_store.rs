@@ -12,7 +12,6 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{BlockAddress, convert_to_payload, encode_stripe};
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{
@@ -23,6 +22,7 @@ use shinglefs_protocol::{
     AllocationId, BLOCK_PAYLOAD_BYTES, DriveId, Error, LeaseEpoch, Result, SegmentId, ShardId,
     ZoneId, codec,
 };
+use shinglefs_routing::ClusterClient;
 use shinglefs_storage::{
     COMMIT_MARK_SEGMENT, DriveService, StorageService, ZoneHeader, ZoneState, ZoneSummary,
 };

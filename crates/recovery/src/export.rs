@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use shinglefs_cluster::{ClusterClient, list_groups};
+use shinglefs_cluster::list_groups;
 use shinglefs_protocol::trash::PinSegments;
 use shinglefs_protocol::{Address, Error, GroupId, Result};
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::RpcClient;
 
 use crate::archive::ByteStream;

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use shinglefs_cluster::{ClusterClient, ClusterConfig};
+use shinglefs_cluster::ClusterConfig;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::MetadataDriveFault;
 use shinglefs_protocol::{Request, Result};
 use shinglefs_replication::{ReplicaHost, RestoredState, StoredReplica};
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::Router;
 use shinglefs_storage::StorageService;
 use tokio_util::task::AbortOnDropHandle;

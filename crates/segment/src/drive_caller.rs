@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::drive::{GetDriveSpeed, ReadBlocks};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, DriveId, Error, NodeId, Result};
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::LinkDirection;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 

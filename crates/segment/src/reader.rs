@@ -10,7 +10,6 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{
     BlockAddress, check_block_versions, convert_to_payload, reconstruct_column, verify_block,
 };
@@ -18,6 +17,7 @@ use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{IoClass, MAX_READ_SLACK, ReadBlocks, URGENT_READ_SLACK};
 use shinglefs_protocol::segment::{Extent, GetSegment, SegmentLayout};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, DriveId, Error, Result};
+use shinglefs_routing::ClusterClient;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 

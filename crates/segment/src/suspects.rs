@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::SegmentId;
 use shinglefs_protocol::segment::SegmentLayout;
 use shinglefs_protocol::worker::ReportSuspectBlocks;
+use shinglefs_routing::ClusterClient;
 use tokio::time::sleep;
 
 /// Further reports are dropped, and left to a later read or to scrub.

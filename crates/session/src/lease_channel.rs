@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::range_lease::{
@@ -16,6 +15,7 @@ use shinglefs_protocol::range_lease::{
 };
 use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_protocol::{Error, InodeId, SessionId, ShardId};
+use shinglefs_routing::ClusterClient;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep};
 

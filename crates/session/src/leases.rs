@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::activity::wait_history::WaitKind;
 use shinglefs_protocol::file::{
     Attributes, DirectoryPage, EntryTarget, ExtentPage, FileKind, GetAttributes, ListDirectory,
@@ -20,6 +19,7 @@ use shinglefs_protocol::lease::{
 use shinglefs_protocol::range_lease::LONG_POLL_HOLD_TIME;
 use shinglefs_protocol::session::ShardRequest;
 use shinglefs_protocol::{FileError, InodeId, Result, SessionId, ShardId};
+use shinglefs_routing::ClusterClient;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;

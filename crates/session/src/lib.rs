@@ -24,7 +24,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::activity::wait_history::WaitKind;
 use shinglefs_protocol::credit::{Account, Balance};
 use shinglefs_protocol::file::{
@@ -35,6 +34,7 @@ use shinglefs_protocol::session::{
     CloseSession, Mutation, SESSION_TIMEOUT, SessionRequest, WORKER_MOUNT_ID,
 };
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
+use shinglefs_routing::ClusterClient;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};

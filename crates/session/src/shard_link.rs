@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::session::{
     CloseSession, InodeList, KeepAlive, OpenSession, Renewal, ReplaceSessions, ReplacedSessions,
     TermTime,
 };
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
+use shinglefs_routing::ClusterClient;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 

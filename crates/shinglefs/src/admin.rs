@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use shinglefs_cluster::{ClusterClient, InspectNode};
+use shinglefs_cluster::InspectNode;
 use shinglefs_environment::Environment;
 use shinglefs_node::admin::CountUsedZones;
 use shinglefs_protocol::cluster::{ClusterStatus, FindLeader, GetClusterStatus};
 use shinglefs_protocol::{Address, Error, GroupId, NodeId, Request, Role};
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::{RpcClient, TlsNetwork};
 use tokio::time::{Instant, sleep, timeout};
 

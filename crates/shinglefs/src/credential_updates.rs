@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use shinglefs_cluster::ClusterClient;
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::{CertificateSerial, Credentials, TlsNetwork};
 use tokio::time::sleep;
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{BlockAddress, reconstruct_column, verify_block};
 use shinglefs_maintenance::{FsckReport, check_filesystem, purge_trash};
 use shinglefs_protocol::cluster::{
@@ -18,6 +17,7 @@ use shinglefs_protocol::maintenance::ListSegments;
 use shinglefs_protocol::segment::{Segment, SegmentState};
 use shinglefs_protocol::worker::{GetScrubStatus, StartScrub};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, NodeId, SegmentId};
+use shinglefs_routing::ClusterClient;
 use shinglefs_zone::ZonedDevice;
 use tokio::time::{Instant, sleep};
 

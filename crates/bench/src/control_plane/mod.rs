@@ -18,11 +18,11 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use serde_json::json;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{GetClusterStatus, Health};
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{GroupId, Role, ShardId};
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::{Authority, Credentials, Encryption, TlsNetwork};
 use tokio::time::{sleep, timeout};
 

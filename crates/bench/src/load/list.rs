@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use crate::Report;
 use anyhow::{Context, Result, ensure};
 use shinglefs_client::{Client, ClientConfig};
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::InodeId;
+use shinglefs_routing::ClusterClient;
 use tokio::time::Instant;
 
 use super::tree::Tree;

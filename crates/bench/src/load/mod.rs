@@ -21,9 +21,9 @@ use std::time::Duration;
 
 use crate::Report;
 use anyhow::{Context, Result};
-use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::Address;
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::{Network, RpcClient};
 
 pub use light_writers::{LightWriterArguments, run_light_writers};

@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use procfs::process::Process;
 use serde::{Deserialize, Serialize};
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::cluster::{ClusterStatus, GetClusterStatus};
+use shinglefs_routing::ClusterClient;
 use tokio::time::Instant;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

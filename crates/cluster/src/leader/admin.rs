@@ -14,14 +14,15 @@ use shinglefs_protocol::{
     DriveId, Error, GroupId, MAX_SHARD_COUNT, NodeId, PARITY_COLUMN_COUNT, Result,
 };
 use shinglefs_replication::VOTER_COUNT;
+use shinglefs_routing::ClusterClient;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::balance::is_active;
 use super::{Monitor, commit_changes, create_refusal};
+use crate::RackRule;
 use crate::bootstrap::check_replica_limits;
 use crate::service::Context;
 use crate::state::{MapChange, MapState};
-use crate::{ClusterClient, RackRule};
 
 const SHARD_QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 /// A change is refused if the reports that its checks need take longer.

@@ -18,6 +18,7 @@ use shinglefs_protocol::drive::{DriveReport, DriveSlot};
 use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_protocol::{Address, DriveId, Error, GroupId, NodeId, Result, ShardId};
 use shinglefs_replication::is_term_superseded;
+use shinglefs_routing::MapHistory;
 use tokio::time::Instant;
 
 use super::balance::{
@@ -29,7 +30,6 @@ use super::flapping::OutageSeries;
 use super::mounts::MountTable;
 use super::publisher::UsagePublisher;
 use super::rebuilds::RebuildTracker;
-use crate::map_history::MapHistory;
 use crate::messages::{Heartbeat, HeartbeatReply, NodeIdentity};
 use crate::state::MapChange;
 use crate::{ClusterConfig, ColumnPlacer, SpaceTracker};

@@ -12,10 +12,10 @@ use shinglefs_protocol::activity::{
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_protocol::share::{RateLimit, UserShare};
+use shinglefs_routing::BurstTable;
 use tokio::time::Instant;
 
 use super::rate_limits::divide_limits;
-use crate::BurstTable;
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// The leader gets at most 1,000 reports a second, which take a few percent of a core.

@@ -191,7 +191,7 @@ fn list_conditions(report: &ShardReport) -> [bool; 3] {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::client::View;
+    use shinglefs_routing::View;
 
     #[tokio::test(start_paused = true)]
     async fn node_gets_only_changed_rows_and_converges_despite_late_replies_and_new_leaders() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shinglefs_cluster::{ClusterClient, ClusterConfig, ClusterService, NodeReport, create_cluster};
+use shinglefs_cluster::{ClusterConfig, ClusterService, NodeReport, create_cluster};
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{
     AdminAction, ChangeCluster, ChangeEffect, ClusterParameters, ClusterStatus, GetClusterStatus,
@@ -17,6 +17,7 @@ use shinglefs_protocol::maintenance::{DriveDependency, FindDependentSegment};
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::{Address, ClusterId, DriveId, GroupId, NodeId, Result, Role, ShardId};
 use shinglefs_replication::{GroupSet, MarkBuffer, ReplicaHost, ReplicationConfig, StateMachine};
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::{MemoryNetwork, Network, Router, RpcClient, RpcServer};
 use shinglefs_zone::{DeviceGeometry, DriveKind, Emulator, load_or_create_label};
 use tokio::sync::watch;

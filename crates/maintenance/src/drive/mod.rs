@@ -11,13 +11,13 @@ pub mod scrub;
 use std::ops::Range;
 
 use bytes::Bytes;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{BlockAddress, check_block_versions, is_placeholder, verify_block};
 use shinglefs_protocol::drive::{IoClass, ReadBlocks};
 use shinglefs_protocol::loss::{append_range, count_blocks};
 use shinglefs_protocol::maintenance::ReportDamagedColumn;
 use shinglefs_protocol::worker::ColumnReference;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, NodeId, Result};
+use shinglefs_routing::ClusterClient;
 use shinglefs_storage::{DriveService, ZoneHeader};
 
 use crate::query::query_shard;

@@ -13,13 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, IoClass, ResetZone};
 use shinglefs_protocol::loss::ListAbsentZones;
 use shinglefs_protocol::maintenance::{AdoptColumn, FindOrphanZones, GetLossTime, ListedColumn};
 use shinglefs_protocol::segment::SegmentState;
 use shinglefs_protocol::worker::{ColumnReference, InspectColumns};
 use shinglefs_protocol::{Error, GroupId, NodeId, Result, ShardId, ZoneId};
+use shinglefs_routing::ClusterClient;
 use shinglefs_storage::{DriveService, ZoneState, ZoneSummary};
 use tokio::time::{Instant, sleep};
 

@@ -12,7 +12,6 @@ use std::time::{Duration, UNIX_EPOCH};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{ColumnDigest, DIGEST_BYTES, find_suspect_parity};
 use shinglefs_protocol::drive::{ColumnLocation, IoClass};
 use shinglefs_protocol::segment::Segment;
@@ -20,6 +19,7 @@ use shinglefs_protocol::worker::{
     MAX_SCRUB_BLOCK_COUNT, ReportSuspectBlocks, ScrubBlocks, ScrubStatus,
 };
 use shinglefs_protocol::{AllocationId, Error, NodeId, Result, ZoneId};
+use shinglefs_routing::ClusterClient;
 use shinglefs_storage::DriveService;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};

@@ -13,10 +13,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::Result;
 use shinglefs_protocol::cluster::{GetClusterStatus, GroupReport};
 use shinglefs_protocol::file::Timestamp;
+use shinglefs_routing::ClusterClient;
 
 use namespace::Namespace;
 pub use namespace::repair::{CopyFile, ReportChange, repair_namespace};

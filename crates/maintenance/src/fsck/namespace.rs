@@ -6,10 +6,10 @@ pub mod repair;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::file::{Attributes, DirectoryEntry, FileKind};
 use shinglefs_protocol::maintenance::ListInodes;
 use shinglefs_protocol::{InodeId, Result};
+use shinglefs_routing::ClusterClient;
 
 use super::{QUERY_CONCURRENCY, Suspect};
 use crate::query::{Directory, collect_pages, read_directory};

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::file::FileKind;
 use shinglefs_protocol::quota::{Amount, ListInodeTrees, QuotaKey, QuotaReport, list_trees};
 use shinglefs_protocol::{InodeId, Result, ShardId, TreeId};
+use shinglefs_routing::ClusterClient;
 
 use super::{Namespace, Suspect};
 use crate::query::collect_pages;

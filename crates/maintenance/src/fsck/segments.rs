@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use shinglefs_cluster::{ClusterClient, RackRule};
+use shinglefs_cluster::RackRule;
 use shinglefs_protocol::clone::remove_shared_bytes;
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::file::GetExtents;
@@ -15,6 +15,7 @@ use shinglefs_protocol::worker::{ColumnReference, InspectColumns};
 use shinglefs_protocol::{
     DriveId, Error, FileError, InodeId, PARITY_COLUMN_COUNT, Result, SegmentId,
 };
+use shinglefs_routing::ClusterClient;
 
 use super::namespace::Namespace;
 use super::{QUERY_CONCURRENCY, Suspect};

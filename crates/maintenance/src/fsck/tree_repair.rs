@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::quota::{CorrectTrees, QuotaKey, QuotaReport, TreeCorrection, list_trees};
 use shinglefs_protocol::{Error, InodeId, Result, TreeId};
+use shinglefs_routing::ClusterClient;
 
 use super::Namespace;
 use super::quotas::{fetch_inode_trees, list_entry_trees};

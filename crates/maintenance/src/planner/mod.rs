@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_metadata::ShardLeader;
 use shinglefs_protocol::cluster::{ClusterUsage, MaintenanceReport, NodeLiveness};
 use shinglefs_protocol::drive::{AllocationClass, IoClass};
@@ -21,6 +20,7 @@ use shinglefs_protocol::worker::DefragmentFile;
 use shinglefs_protocol::{
     AllocationId, InodeId, MAX_COLUMN_COUNT, MAX_DATA_COLUMN_COUNT, NodeId, SegmentId,
 };
+use shinglefs_routing::ClusterClient;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 

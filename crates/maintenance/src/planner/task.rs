@@ -5,7 +5,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shinglefs_cluster::ClusterClient;
 use shinglefs_metadata::ShardLeader;
 use shinglefs_protocol::cluster::{ClusterMap, NodeLiveness};
 use shinglefs_protocol::drive::IoClass;
@@ -13,6 +12,7 @@ use shinglefs_protocol::maintenance::{AllocateColumn, ReplaceColumn};
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stream};
 use shinglefs_protocol::worker::{CleanSegment, FindTask, RebuildColumn};
 use shinglefs_protocol::{DriveId, Error, NodeId, PARITY_COLUMN_COUNT, Request, Result, codec};
+use shinglefs_routing::ClusterClient;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::DropGuard;
 

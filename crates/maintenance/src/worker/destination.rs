@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
 use shinglefs_protocol::drive::{AllocationClass, IoClass};
 use shinglefs_protocol::segment::{OLDEST_GENERATION, SegmentLayout, Stream};
 use shinglefs_protocol::{
     BLOCK_PAYLOAD_BYTES, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result, ShardId,
 };
+use shinglefs_routing::ClusterClient;
 use shinglefs_segment::{Reservation, SegmentWriter};
 use tokio::time::{Instant, sleep};
 

@@ -12,7 +12,7 @@ mod salvage;
 
 use std::time::Duration;
 
-use shinglefs_cluster::ClusterClient;
+use shinglefs_routing::ClusterClient;
 use shinglefs_segment::SegmentReader;
 use shinglefs_session::Sessions;
 

@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_erasure::{
     BlockAddress, check_block_versions, create_placeholder, is_placeholder, reconstruct_column,
     verify_block,
@@ -24,6 +23,7 @@ use shinglefs_protocol::loss::{ColumnLoss, append_range};
 use shinglefs_protocol::maintenance::ReportDamagedColumn;
 use shinglefs_protocol::segment::{GetSegment, Segment, SegmentLayout};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, Error, PARITY_COLUMN_COUNT, Result, SegmentId};
+use shinglefs_routing::ClusterClient;
 
 use super::{STEP_TIMEOUT, Worker};
 use crate::query::{query_shard, run_with_timeout};

@@ -45,7 +45,6 @@ use imbl::OrdMap;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use shinglefs_allocation::Allocator;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::ShardReport;
 use shinglefs_protocol::drive::ColumnLocation;
@@ -57,6 +56,7 @@ use shinglefs_protocol::{
     AllocationId, Error, FileError, GroupId, InodeId, Result, SegmentId, SessionId, ShardId, codec,
 };
 use shinglefs_replication::Group;
+use shinglefs_routing::ClusterClient;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;

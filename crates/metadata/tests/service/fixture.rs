@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shinglefs_cluster::{ClusterClient, ClusterConfig, ClusterService, NodeReport, create_cluster};
+use shinglefs_cluster::{ClusterConfig, ClusterService, NodeReport, create_cluster};
 use shinglefs_environment::Environment;
 use shinglefs_metadata::{MetadataConfig, MetadataService, ShardLeader};
 use shinglefs_protocol::cluster::ClusterParameters;
@@ -14,6 +14,7 @@ use shinglefs_protocol::file::{
 };
 use shinglefs_protocol::{Address, ClusterId, InodeId, NodeId, Result, Role, ShardId};
 use shinglefs_replication::{ReplicaHost, ReplicationConfig};
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::{MemoryNetwork, Network, Router, RpcClient, RpcServer};
 use shinglefs_session::{FoundEntry, Sessions};
 use shinglefs_storage::{DriveConfig, DriveService, StorageService};

@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use shinglefs_cluster::{ClusterClient, RackRule};
+use shinglefs_cluster::RackRule;
 use shinglefs_protocol::NodeId;
 use shinglefs_protocol::cluster::{ClusterMap, NodeMode};
+use shinglefs_routing::ClusterClient;
 
 use super::cluster::LocalProcesses;
 use super::settings::LocalFlags;

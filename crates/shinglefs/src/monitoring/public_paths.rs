@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::activity::WriteBurst;
 use shinglefs_protocol::file::{GetExtents, ReadDirectory};
+use shinglefs_routing::ClusterClient;
 use tokio::time::{Instant, timeout};
 
 use crate::operations::paths::{decode_path, find_directory_path};

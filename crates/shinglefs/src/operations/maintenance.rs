@@ -1,10 +1,10 @@
 //! `maintenance`: prepares a node or a rack for a restart, and returns it to service.
 
 use anyhow::{Result, ensure};
-use shinglefs_cluster::ClusterClient;
 use shinglefs_node::admin::{ListDataDrives, ListUnverifiedDrives};
 use shinglefs_protocol::NodeId;
 use shinglefs_protocol::cluster::{AdminAction, NodeLiveness, NodeMode};
+use shinglefs_routing::ClusterClient;
 
 use super::topology::{ChangeArguments, get_node};
 use super::{DRY_RUN_NOTICE, Switch, change_cluster, fetch_status, wait_for_completion};

@@ -8,7 +8,6 @@ use anyhow::{Context, Result, anyhow};
 use bytesize::ByteSize;
 use futures::future::join_all;
 use shinglefs_client::{Client, ClientConfig};
-use shinglefs_cluster::ClusterClient;
 use shinglefs_environment::Environment;
 use shinglefs_import::duplicate_file;
 use shinglefs_maintenance::{check_filesystem, repair_namespace};
@@ -19,6 +18,7 @@ use shinglefs_recovery::{
     check_accepted_loss, clear_displayed_plans, export_metadata, plan_recovery,
     record_displayed_plans, restore_groups,
 };
+use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::RpcClient;
 
 use super::fsck::print_lost_ranges;

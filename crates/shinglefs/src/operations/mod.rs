@@ -26,13 +26,13 @@ pub mod upgrade;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use shinglefs_cluster::ClusterClient;
 use shinglefs_maintenance::has_unreported_degradation;
 use shinglefs_protocol::cluster::{
     AdminAction, ChangeCluster, ChangeEffect, ClusterStatus, GetClusterStatus, NodeLiveness,
 };
 use shinglefs_protocol::session::ShardRequest;
 use shinglefs_protocol::{Error, NodeId, Request};
+use shinglefs_routing::ClusterClient;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::Period;

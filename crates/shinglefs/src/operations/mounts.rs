@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::activity::{
     Holder, ListHolders, ListMounts, MAX_HOLDER_COUNT, MountActivity, MountIdentity,
@@ -15,6 +14,7 @@ use shinglefs_protocol::activity::{
 use shinglefs_protocol::cluster::AdminAction;
 use shinglefs_protocol::file::FileKind;
 use shinglefs_protocol::file::FileLock;
+use shinglefs_routing::ClusterClient;
 
 use super::paths::fetch_first_extents;
 use super::{change_cluster, format_table, query_shard, wait_for_completion, wait_for_leader};

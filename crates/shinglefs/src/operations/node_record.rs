@@ -6,9 +6,9 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_node::{CONFIRMATION_LEASE, SaveNodeRecord};
 use shinglefs_protocol::cluster::ClusterMap;
+use shinglefs_routing::ClusterClient;
 use tokio::time::{Instant, sleep_until};
 
 use crate::admin::call_node;

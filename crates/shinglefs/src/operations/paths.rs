@@ -4,10 +4,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::file::{CLUSTER_XATTR, ExtentPage, FileKind, GetExtents, ReadDirectory};
 use shinglefs_protocol::maintenance::FindName;
 use shinglefs_protocol::{Error, FileError, InodeId};
+use shinglefs_routing::ClusterClient;
 
 use super::query_shard;
 

@@ -6,11 +6,11 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_maintenance::{change_quota, fetch_quota_report};
 use shinglefs_protocol::quota::{
     Amount, ChangeQuota, QuotaChange, QuotaKey, QuotaReport, QuotaSubject,
 };
+use shinglefs_routing::ClusterClient;
 
 use super::format_table;
 use super::paths::{decode_path, find_directory_path, format_path, resolve_directory};

@@ -3,10 +3,10 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use futures::future::try_join_all;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::NodeId;
 use shinglefs_protocol::worker::{GetScrubStatus, ScrubStatus, StartScrub};
 use shinglefs_recovery::{DRIVE_SCAN_TIMEOUT, ScrubCopies};
+use shinglefs_routing::ClusterClient;
 
 use super::{list_up_nodes, wait_for_completion};
 use crate::admin::{AdminArguments, call_node, call_node_with_timeout};

@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use futures::future::join_all;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::cluster::{AdminAction, NodeLiveness};
 use shinglefs_protocol::share::{DriveShares, GetDriveShares, UserShare};
+use shinglefs_routing::ClusterClient;
 
 use super::{change_cluster, format_table};
 use crate::admin::AdminArguments;

@@ -3,7 +3,6 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_maintenance::list_columns;
 use shinglefs_node::admin::ListDataDrives;
 use shinglefs_protocol::cluster::{
@@ -12,6 +11,7 @@ use shinglefs_protocol::cluster::{
 use shinglefs_protocol::maintenance::{DriveDependency, FindDependentSegment};
 use shinglefs_protocol::{DriveId, NodeId};
 use shinglefs_recovery::{DRIVE_SCAN_TIMEOUT, HandOverCopies};
+use shinglefs_routing::ClusterClient;
 use tokio::time::timeout;
 
 use super::{

@@ -8,7 +8,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_maintenance::{
     Omission, RestoreRequest, describe_trash, has_removed_directory, list_trash, purge_trash,
     restore_path,
@@ -16,6 +15,7 @@ use shinglefs_maintenance::{
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::trash::TrashEntry;
 use shinglefs_protocol::{Error, FileError, InodeId};
+use shinglefs_routing::ClusterClient;
 
 use super::paths::{find_directory_path, format_path, resolve_directory};
 use super::{

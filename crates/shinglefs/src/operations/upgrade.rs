@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use shinglefs_cluster::{ClusterClient, fetch_node_versions};
+use shinglefs_cluster::fetch_node_versions;
 use shinglefs_protocol::version::{ActivateVersion, BinaryVersion, VersionRange};
+use shinglefs_routing::ClusterClient;
 
 use super::mounts::{fetch_mounts, format_location};
 use super::{DRY_RUN_NOTICE, format_table, request_change, wait_for_completion};

@@ -10,9 +10,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::cluster::{ClusterStatus, GetClusterStatus};
+use shinglefs_routing::ClusterClient;
 use shinglefs_zone::DeviceGeometry;
 use tracing::Level;
 

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_client::Client;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_maintenance::{RestoreRequest, change_quota, restore_path};
 use shinglefs_protocol::file::{FileKind, RenameEntry, RenameMode};
 use shinglefs_protocol::quota::{Amount, ChangeQuota, QuotaChange, QuotaSubject};
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
+use shinglefs_routing::ClusterClient;
 use tokio::time::sleep;
 
 use super::{Application, Model, WorkloadKind, create_directory, remove_tree};

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::maintenance::{
     GetLossTime, LinkChange, ListAppliedTransactions, ListLinkChanges, MAX_LINK_CHANGE_COUNT,
 };
 use shinglefs_protocol::{InodeId, Result, ShardId, TransactionId};
+use shinglefs_routing::ClusterClient;
 
 use crate::query::{collect_pages, query_shard};
 

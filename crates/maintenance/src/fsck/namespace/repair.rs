@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use shinglefs_cluster::ClusterClient;
 use shinglefs_protocol::file::{
     Attributes, CreateInode, DirectoryEntry, EntryTarget, FileKind, Timestamp,
 };
 use shinglefs_protocol::maintenance::{NamespaceRepair, RepairNamespace};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
+use shinglefs_routing::ClusterClient;
 use shinglefs_session::Sessions;
 
 use super::Namespace;

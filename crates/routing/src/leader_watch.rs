@@ -9,12 +9,12 @@ use shinglefs_protocol::GroupId;
 use shinglefs_protocol::cluster::LeaderHint;
 use tokio::time::{sleep, timeout};
 
-pub(crate) const LEADER_HOLD_TIME: Duration = Duration::from_secs(1);
+pub const LEADER_HOLD_TIME: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Only the holder of a group's mutex has a timer, so the cost of a check does not grow with the waiters.
 #[derive(Default)]
-pub(crate) struct LeaderWatch(Mutex<BTreeMap<GroupId, Arc<tokio::sync::Mutex<()>>>>);
+pub struct LeaderWatch(Mutex<BTreeMap<GroupId, Arc<tokio::sync::Mutex<()>>>>);
 
 impl LeaderWatch {
     /// Returns the result of `find_leader` once it replaces `known_leader`, or after [`LEADER_HOLD_TIME`].
@@ -44,6 +44,6 @@ impl LeaderWatch {
 }
 
 /// A voter can learn of a term shortly before it forgets the previous leader.
-pub(crate) fn is_newer_leader(leader: &LeaderHint, known_leader: &LeaderHint) -> bool {
+pub fn is_newer_leader(leader: &LeaderHint, known_leader: &LeaderHint) -> bool {
     leader.term >= known_leader.term && leader != known_leader
 }

@@ -1,8 +1,5 @@
 //! The handle through which mounts and nodes reach shards, drives and the map leader.
 
-mod routing;
-mod view;
-
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,8 +16,8 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::messages::GetCurrentMap;
-use routing::LeaderRouter;
-pub(crate) use view::{View, WATCH_HOLD_TIME};
+use crate::router::LeaderRouter;
+use crate::view::{self, View};
 
 /// How long a call to an unknown drive waits for a map that has it.
 const UNKNOWN_DRIVE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -57,7 +54,7 @@ impl ClusterClient {
     }
 
     /// Returns a client whose view changes only when its owner updates it.
-    pub(crate) fn create_detached(
+    pub fn create_detached(
         rpc: RpcClient,
         own_address: Option<Address>,
         seeds: Vec<Address>,
@@ -74,11 +71,11 @@ impl ClusterClient {
         Self::new(rpc, None, Vec::new(), environment, view, None)
     }
 
-    pub(crate) fn view(&self) -> &View {
+    pub fn view(&self) -> &View {
         &self.shared.view
     }
 
-    pub(crate) fn router(&self) -> &LeaderRouter {
+    pub fn router(&self) -> &LeaderRouter {
         &self.shared.router
     }
 

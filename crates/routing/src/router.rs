@@ -133,7 +133,7 @@ struct Probes {
     pending_addresses: BTreeSet<Address>,
 }
 
-pub(crate) struct LeaderRouter {
+pub struct LeaderRouter {
     rpc: RpcClient,
     environment: Environment,
     seeds: Vec<Address>,

@@ -11,7 +11,7 @@ const MAX_DIFFERENCE_COUNT: usize = 32;
 
 /// Each difference is based on its predecessor.
 #[derive(Default)]
-pub(crate) struct MapHistory(VecDeque<Arc<MapDifference>>);
+pub struct MapHistory(VecDeque<Arc<MapDifference>>);
 
 impl MapHistory {
     fn get_last_version(&self) -> Option<u64> {
@@ -49,7 +49,7 @@ mod tests {
     use shinglefs_protocol::{DriveId, NodeId, codec};
 
     use super::*;
-    use crate::client::View;
+    use crate::View;
 
     #[test]
     fn recent_maps_are_updated_by_differences_also_through_a_node() {

@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use crate::map_history::MapHistory;
 
 /// How long a node holds a [`WatchCluster`] request while its map and slow drives are unchanged.
-pub(crate) const WATCH_HOLD_TIME: Duration = Duration::from_secs(2);
+pub const WATCH_HOLD_TIME: Duration = Duration::from_secs(2);
 const WATCH_TIMEOUT: Duration = WATCH_HOLD_TIME.saturating_add(Duration::from_secs(1));
 /// The delay between the first requests to successive seeds.
 const SEED_STAGGER: Duration = Duration::from_millis(50);
@@ -29,7 +29,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The map's version never decreases. Version 0 means that no map has arrived.
 #[derive(Default)]
-pub(crate) struct View {
+pub struct View {
     pub map: watch::Sender<Arc<ClusterMap>>,
     /// Notifies only when `slow_drives` changes.
     pub usage: watch::Sender<Arc<ClusterUsage>>,
@@ -134,7 +134,7 @@ impl View {
 }
 
 /// Polls one random node for as long as that node is in contact with the map leader.
-pub(crate) async fn poll_updates(
+pub async fn poll_updates(
     view: Arc<View>,
     rpc: RpcClient,
     seeds: Vec<Address>,

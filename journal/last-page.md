@@ -3,7 +3,7 @@
 ## Problem
 
 Five bugs had one symptom: a write-back committed zeros over fsynced bytes, or lost stores, in the page at a file's end
-([K276](bugs/K276-extension-zeroes-bytes-of-other-mount.md), [K330](bugs/K330-short-write-back-zeroes-base.md), [K331](bugs/K331-short-write-back-zeroes-appends.md),
+([K276](bugs/K276-extension-zeroes-bytes-of-other-mount.md), [K330](bugs/K330-short-write-back-zeroes-base.md), [K331](bugs/K331-write-back-zeroes-appends-of-other-mount.md),
 [K350](bugs/K350-lock-hides-own-append-from-mapping.md), [K362](bugs/K362-write-back-beside-gap-write-zeroes-record.md)). Each had its own special case, and two causes were unknown.
 
 ## What the kernel does

@@ -84,6 +84,18 @@ all eight then wrote together, and the lock was unused for 50 ms of each round. 
 
 `standard` gains nothing on four mounts, because the first rank already keeps the drives busy. A commit takes 12 ms here: two round trips, a flush, and the wait for the flush in progress.
 
+On real processes, 5397f415 and e8166f2a ran alternately on 32 idle cores, three times each: `model-small` at scale 256, 26% full and not aged, with readers and churn, `--round-trip-ms 2`, and four checkpoints of each shape 3 s apart.
+A time limit cut off three of the 12 `jobs` checkpoints of the old build.
+
+| Range of all checkpoints | Before | After | Target |
+|---|---|---|---|
+| `standard` | 0.59 to 0.66 s | 0.60 to 0.70 s | 0.75 s |
+| Its creates | 0.13 s | 0.04 s | |
+| `many-files` | 3.71 to 3.96 s | 2.25 to 2.55 s | 2 s, missed |
+| `jobs` | 2.77 to 3.27 s | 2.70 to 3.15 s | 2.5 s, missed |
+
+The creates of `jobs` end at 0.09 s, so its time is that of the drives. With readers and churn, the simulator's `many-files` takes 1.84 to 2.06 s.
+
 The rename's commit stays under the lock, so `many-files` needs 128 commits in series, and misses 2 s once one takes over 15 ms. The kernel sends no request after a rename's lock.
 An `ESTALE` would make it drop the lock and come back, but its second resolution of the path can fail although the rename has taken effect. That is a wrong answer, so it was not built.
 

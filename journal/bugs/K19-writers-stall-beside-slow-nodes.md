@@ -39,7 +39,8 @@ with a slowest `close` of 5.3, 6.1 and 6.6 s, against 6.3, 6.5 and 9.1 s without
 
 With 409fb719, 49 of the liveness seeds 0 to 49 passed. In seed 9, the cleaner's copies had taken every zone, and waited for the slow drives. Bulk writers went on in their impaired segments, but a small flush needed a new staging segment,
 and could borrow only a healthy tail. After 3 s without any segment, a writer now also borrows an impaired one.
-The scenario still failed with that, in one run at a load average of 94: its slowest `close` took 5.7 s. The scenario of K102 passed in one run at that load.
+With that and other changes of timing, seed 9 passes and seed 38 fails again, so the count is still 49 of 50.
+The scenario still failed too, in one run at a load average of 94: its slowest `close` took 5.7 s. The scenario of K102 passed in one run at that load.
 
 ## Tests
 

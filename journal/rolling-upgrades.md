@@ -75,3 +75,9 @@ A node's restart took about 16 s under the fault test's load, and 5 s on an idle
 The first run of `fault-test run upgrades` found [K441](bugs/K441-rename-mistakes-moved-link-for-two.md). With its fix, 268,835 operations had no error and no violation, and the longest took 2.5 s.
 That run counted 1.5 GB as repaired. The counter includes rebalancing, and this workload replaces the cluster's data about every minute, so a node that gets no new column for 16 s may fall far enough behind.
 That was not confirmed. Under the light load of the end-to-end test, an upgrade repairs nothing.
+
+## The main job during an upgrade
+
+It is not measured. One run on `model-small` at scale 256, with `--upgrade --competitor samples,writes,scans --checkpoints 20`, had not ended after 800 s, and its output was lost.
+From reading: that version kept the competitor running until `local upgrade` had ended. A restarted node verifies its recent columns in the class `Repair`, which gets a few percent of a saturated drive, and all columns of a newly aged cluster are recent.
+That gives 1.5 to 3 minutes for each node. The benchmark now ends its load with the last round, and upgrades the mounts beside the nodes. That version has run only on the profile `plain`.

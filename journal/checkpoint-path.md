@@ -249,3 +249,38 @@ Commit `574cab6`, before the class for bulk appends, took 1.27, 1.27 and 1.08 s 
 median of 0.79 s. Each alternated with the baseline on its own virtual machine, not with the other, and other changes lie between them.
 On `hdd`, `574cab6` missed the target of 0.98 s in one of three runs of five checkpoints: 1.04, 0.84 and 0.87 s. Around that run the vCPUs waited 4.2 s for the
 hypervisor, and about 1 s around the others. `dd14e08` met it in three runs of 20 on memory that had been touched before, with about the same median (0.82 s against 0.84 s).
+
+## Against release 2004859
+
+Commit `492e32e` has nearly all later fixes. It ran alternately with 2004859, three times each, on a virtual machine with 32 EPYC vCPUs. Each had a copy of one cluster that 2004859 had aged.
+
+```sh
+shinglefs bench checkpoint --profile model-small --scale 256 --zones-per-drive 128 --dir /dev/shm/aged --keep --checkpoints 5 --interval 10
+```
+
+| | 2004859 | `492e32e` |
+|---|---|---|
+| Worst of five checkpoints | 0.61, 0.60, 0.65 s | 0.65, 0.64, 0.59 s |
+| Median | 0.59, 0.58, 0.58 s | 0.61, 0.58, 0.57 s |
+| CPU time of the host for one run, median | 998 s | 1,278 s |
+
+The benchmark marked the third run of `492e32e` as not valid, because the cleaner was active in only three of its checkpoints. That commit also reads the files back more slowly: after 20 s, 42 to 57% were verified, against 68 to 84%.
+
+## Against release 8881a29
+
+Commit `3e4d3d7` has the write path of `8881a29` and the current benchmark. It ran alternately with `dd8f9b8` on `model-small`, three times each, on a
+virtual machine with 32 vCPUs. Each figure is the worst of three checkpoints.
+
+| Shape | `3e4d3d7` | `dd8f9b8` |
+|---|---|---|
+| `standard` | 0.90, 0.82, 0.82 s; medians 0.80 to 0.81 s | 0.79, 0.83, 0.75 s; medians 0.69 to 0.74 s |
+| `wide` | 2.52, 2.20, 2.34 s | 0.75, 0.76, 0.75 s |
+| `narrow` | 3.17, 3.13, 3.31 s | 0.98, 0.98, 0.94 s |
+
+## One host at true sizes
+
+`shinglefs bench checkpoint --profile hdd --checkpoints 20 --interval 3` saves 8 x 234 MB through one mount to 24 emulated drives
+with HDD timing, on an empty cluster without readers. The roofline is 0.49 s and the target 0.98 s. In three runs of commit `dd14e08` on a
+virtual machine with 32 vCPUs, the worst checkpoint took **0.92, 0.91 and 0.85 s**. The median of all 60 is 0.82 s, and the best 0.78 s.
+
+The machine had first written and deleted 100 GiB on tmpfs. A new virtual machine's first access to each page is slow, and these figures exclude that cost.

@@ -196,7 +196,7 @@ tails of mounts, 13 in the tails of survivors, and the rest in staging and paddi
 an estimated 0.015, and exists only at this scale.
 
 On a quieter machine, `bench churn` on a new cluster with commit 6dfa8e1 then gave 2.00 in rounds 5 to 8 of skewed churn, and 1.97 in rounds 13 to 16;
-[maintenance.md](../docs/internals/maintenance.md#cleaner) lists the rounds. Ten fills at full size took 700 s, and ended at 96.01 to 96.15%.
+[A later section](#write-amplification-in-the-model-and-on-real-processes) lists the rounds. Ten fills at full size took 700 s, and ended at 96.01 to 96.15%.
 
 ## Review of two changed space tests
 
@@ -269,3 +269,34 @@ The open-zone test with 256 mounts and 512 writers passed in 21 s, with 41,278 r
 Commit `6dfa8e1` gave 2.00 for skewed churn in rounds 5 to 8, 1.97 in eight further rounds, and 3.80 for uniform churn. With the queue of
 [write-stalls.md](write-stalls.md), commit `dd14e08` gave 2.05 and 2.04 in rounds 5 to 8 of two runs, 2.00 in rounds 9 to 16, and 3.77. Rounds differ by 0.1, so the
 difference may be noise. If not, the likely cause is that overdue writers share segments and accept narrower ones.
+
+## Write amplification in the model and on real processes
+
+On drives of 64 zones, ENOSPC comes at 92.5 to 96% full. On 168 zones it came at 96 to 97%, and in ten successive fills of 1,024 zones at 96.0 to 96.2%.
+
+Write amplification, parity excluded, from a **model** of 2,450 segments of which 2% are empty or open
+(`cargo run --release -p shinglefs-maintenance --example cleaning_model`):
+
+| Workload | 70% full | 85% full | 92% full |
+|---|---|---|---|
+| Checkpoint retention | 1.00 | 1.00 | 1.00 |
+| Skewed churn: 90% of replacements on 10% of the files | 1.31 | 1.92 | 4.17 |
+| Uniform churn | 1.83 | 3.66 | 7.53 |
+
+![Write amplification by fill level](../docs/images/write-amplification.svg)
+
+Measured with `shinglefs bench churn --pattern PATTERN` on the `capacity` profile at 85%, with commit `dd14e08` on a shared machine of 32 cores. One cluster, with
+its drives on tmpfs, took the first three rows in order. A result covers the second half of the rounds.
+
+| Pattern | Write amplification by round | Result | Target |
+|---|---|---|---|
+| `skewed`, after the fill | 1.99, 2.90, 2.51, 2.13, 2.09, 1.99, 2.03, 2.08 | 2.05 | 1.9 |
+| `uniform` | 4.04, 3.88, 3.76, 3.86, 3.68, 3.79, 3.86, 3.75 | 3.77 | 3.7 |
+| `retention` | 1.32, then 1.00 | 1.00 | 1.02 |
+| `skewed --rounds 16`, on a new cluster | From the ninth: 2.08, 2.10, 2.02, 1.94, 1.93, 1.95, 1.98, 2.05 | 2.00 | 1.9 |
+
+With 800 zones per drive, builds near `48da98f` gave 2.02 for `skewed` (`8881a29`: 1.99) and 3.77 for `uniform`. Below about 50 small files a second per mount and shard, flushes are staged, which adds up to 1.
+The other fill levels have no measurement.
+
+`cargo test -p shinglefs --test end_to_end space::` tests full drives, the open-zone limit, small files and
+defragmentation. `SHINGLEFS_TEST_FULL_SIZE=1` selects 24 GiB of drives and 256 mounts.

@@ -29,7 +29,7 @@ The changes were measured only together.
 
 ## Checkpoints on more nodes
 
-[sizing.md](../docs/operations/sizing.md#more-nodes) has the times. The machines lost up to 40% of their CPU time to other tenants, and the same cluster of 20 nodes gave medians of
+[full-topology.md](full-topology.md#more-nodes) has the times. The machines lost up to 40% of their CPU time to other tenants, and the same cluster of 20 nodes gave medians of
 1.66 and 0.96 s. The last create, of eight serial ones on each mount, returned after 0.4 to 2.5 s, and the last `fsync` typically 0.3 to 0.6 s later at every size. No trace
 separates the machines' delays from the shard's.
 
@@ -38,3 +38,28 @@ separates the machines' delays from the shard's.
 | 20 nodes of 23 drives on one machine of 8 cores, and their 50 mounts on another | 3.2 to 9.4 s |
 | Aged `model-full` with 64 zones on 16 machines, 200 mounts and 1,300 light writers | No checkpoint ended. Nothing was writable, and writes waited 77 s. Their blocks of 4 KiB are not scaled, so they write twice as much as the churn |
 | The same with 1,304 library clients that only look up names, after a `SIGKILL` of all nodes | Mounted after 17 s. One checkpoint, of 21 s. Lookups fell 80 s behind, with 25 mounts on each 4 cores; the cause was not established |
+
+## The control plane
+
+`shinglefs bench control-plane` runs the production services with 24 drives of 74,508 zones per node, 85% full, without payload. Cleaning and rebuild workers are
+stubs. One shard and one node have their true tables, or all with `--complete`. Each column is one run, with the whole cluster on one virtual machine of 32 cores.
+The larger one kept about 20 of them busy.
+
+| | 80 nodes, 64 shards, 1,500 mounts | 800 nodes, 640 shards, 15,000 mounts | Target |
+|---|---|---|---|
+| Idle map leader | 0.09 cores, 161 MB, 1.1 MB/s | 0.66 cores: **missed**; 222 MB, 11 MB/s | 0.25 cores |
+| Idle shard leader, with a session of every mount | 0.05 cores, 266 MB, 0.06 MB/s | 0.48 cores: **missed**; 571 MB, 0.34 MB/s | 0.25 cores |
+| Idle node, with a connection of every mount | 0.015 cores, 562 MB, 0.02 MB/s | 0.08 to 0.14 cores, 900 MB, 0.05 MB/s | |
+| p99 of the first grants: of one job, with 1/23 of the mounts; of one shard's share of all mounts | 32 to 43; 20 ms | 348 to 707; 71 ms: **missed** | 50 ms |
+| First rebuild after a drive failure; the map leader meanwhile | 0.34 s; 0.3 cores | 0.5 s; 0.76 cores | |
+| First cleaning task after space becomes short | 0.15 s | 0.27 s | |
+| Power cut: available after; reads of each drive | 3 s; 154 | 21 s; about 1,200 | |
+
+On seven machines and without mounts, the 800 nodes were available 4 s after a power cut, and the idle leaders used 0.47 and 0.06 cores. So a shard leader's idle cost is its 5,000
+keep-alives a second.
+
+With `--complete`, all 12 million segments, the 80 nodes had 0.08, 0.05 and 0.03 idle cores, 0.7 to 0.9 GB each, and grants in 33 and 18 ms. They were healthy 28 s after the power
+cut, with all 320 replicas loading on one machine. These shards hold no files, whose snapshots add to that.
+
+**The next limit is the map leader.** It decodes every drive's report four times a second under one lock, so by extrapolation it needs a whole core at 1,200 to 1,700 nodes.
+The fixed limits are 65,536 sessions of a shard, 131,072 connections of a node and 4,096 shards.

@@ -82,3 +82,18 @@ The state machine's test interleaves up to eight operations on three shards, rep
 coordinators and restores snapshots, for 150 seeds. It compares every visible entry with a model after
 every step. The service's test runs opposing renames through 18 failovers; it also passed 36 further
 seeds with HDD timing.
+
+## Cost of each operation
+
+| Operation | Serial commits before the reply | Latency, model |
+|---|---|---|
+| Lookup, attributes, open, listing, a stripe grant | 0 | |
+| Create, rename, mkdir or remove within one shard; a write commit; a lock | 1 | 4 ms |
+| Opening a segment | 1, after one round trip to its nodes | |
+| mkdir, rmdir, link, unlink or rename across shards | 2 | 13 to 14 ms |
+| Moving a directory to another parent | 2, and a walk to the root | 22 ms |
+| 512 concurrent cross-shard mkdirs: one name; distinct names | | 20 ms; 17 ms for all |
+
+The latencies are simulated time, with the HDD timing model on the metadata drives and no CPU cost.
+Serial operations are means of 100 in a row. A mutation that fails also costs one commit. If its failure depends on
+several shards, as `ENOTEMPTY` can, it first commits intents that hold those shards' part of the cause.

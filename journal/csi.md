@@ -21,3 +21,8 @@ Only the chosen ones were built.
 The review of the first draft found that a volume whose host mount had been replaced could never be published again at the same path.
 
 csi-sanity at commit 8212101b passed 35 of its 108 specifications and failed none. It skipped 72, for capabilities that the driver does not announce, and one is pending.
+
+## What is tested
+
+`csi/test` calls the driver through its socket, with real mounts, while it and two nodes are killed. With `CSI_SANITY=FILE`, it also runs that build of csi-sanity.
+An API server of Kubernetes 1.34 has accepted the manifests. No test has built the image, or run a kubelet, a container or the sidecars with their permissions.

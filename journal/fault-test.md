@@ -76,3 +76,80 @@ four runs, and passed three of three without the mutation.
 
 All 55 scenarios passed in one run on `67ef1dd` with the placement change of `2ed27a8`: 338,755 operations in 9 minutes, with seven jobs.
 All 58 passed in one run on `dd14e08`: 441,051 operations, with six jobs.
+
+## The check of each promise
+
+| Promise in semantics.md | Load | Check |
+|---|---|---|
+| P1: acknowledged bytes and names survive two failures | Small files, overwrites and churn, ended by `fsync`, `fdatasync` or only `close` | `AcknowledgedWrites`, `CompleteReadBack` |
+| P2: `rename` is atomic and never undone | Checkpoints and churn are renamed into place, mostly across shards, beside readers | `AtomicRename` |
+| P3: close-to-open | One mount rewrites or overwrites a file that others have cached | `AcknowledgedWrites` |
+| P4: sequential writes only | All | `rejected_write_count` is 0, `max_open_zone_count` at most 128 |
+| P5: `EIO`, never wrong bytes | Every word that is written names its write and offset | `CorrectBytes`; scenarios `three-*` |
+| Names are consistent at every moment; `O_EXCL`; retries take effect once; no directory loop | Create, open, unlink, link and three kinds of rename on five names in four shards; `mkdir`, `rmdir`; opposing directory renames | `LinearizableNamespace`, `fsck` |
+| `O_APPEND` loses and splits nothing | All mounts append to one log | `AtomicAppends` |
+| Locks span mounts and publish writes | A counter under `flock` | `ExclusiveLocks` |
+| An unlinked file stays readable while open | A read after another mount's `unlink` | `AcknowledgedWrites`, `NoErrors` |
+| Two failures cause a stall, never an error, if the data fits on the other nodes | All | `NoErrors`; every thread progresses before the faults are healed |
+| Blocked processes can be killed, unmounting needs no cluster, open files continue | Scenario `outage` | The driver |
+
+An operation that fails or never returns may take effect at any later time, or never. After `ENOSPC`, it changes no name and writes no further byte. Only these errors are allowed:
+
+| Fault | Errors |
+|---|---|
+| A killed mount | On it: `ENOTCONN`, `ECONNABORTED`, `EIO` and `ESTALE` |
+| A killed worker, or a mount paused beyond its session | On it: `EIO` and `ESTALE` |
+| Three lost columns | `EIO` from reads of the files with such a segment |
+| A long outage | `EIO` on a locked file |
+| A full cluster | `ENOSPC` in operations that write |
+
+Not covered: `mmap`, `fallocate`, `fcntl` locks, `readdir`, extended attributes, a partitioned mount, and nodes that stay down beyond the grace period.
+
+## The scenarios
+
+The cluster has 12 nodes with two drives of 128 zones of 256 KiB, four shards and three loaded mounts. It is about 45% full and
+fragmented, and a scenario fails if the cleaner copies nothing. Most victims are leaders, or voters of the other victim's group.
+
+| Name | Faults |
+|---|---|
+| `A+B` (45) | Each pair of `kill`, `pause`, `partition`, and `dead-`, `empty-` or `old-` with `data` or `metadata` drives, on two nodes |
+| `slow-nodes` | Six pairs of nodes in turn have drives 3 to 400 times slower, or are paused or partitioned with a period of 0.1 to 10 s. No call may take over 5 s; a lock's wait counts from the previous unlock |
+| `leader-links` | Four times, two leaders lose their link to each other |
+| `blocked-ports` | Two nodes accept no connection for 35 s, while their own work |
+| `slow-mount-links` | The mounts share 100 Mbit/s; then `kill+pause` |
+| `many-shards` | 47 shards, so 20 replicas on each drive: `empty-metadata+old-metadata`, then `cluster-crash-two-lost` |
+| `full-cluster` | `kill+empty-data` at 85% full. Then writes until `ENOSPC`, which must come above 90%; then reads and deletions with two nodes killed |
+| `leader-kills` | 20 kills and restarts |
+| `transaction-crashes` | A node is killed at each of the 11 steps of a two-phase commit, under the whole workload with its opposing renames |
+| `cleaning-crashes` | A node is killed at each of the 13 steps of one copy. Before the copy is repeated, its files are overwritten, truncated and unlinked. A reader holds the old locations |
+| `cleaning-races` | The same changes while the worker is stopped with the old bytes read, or written. It then continues, in half of the cases after a node of the victim has returned blank |
+| `cluster-crash` | All nodes are killed twice, then with all mounts |
+| `cluster-crash-two-lost` | All nodes are killed, and two return blank |
+| `mount-kill`, `mount-pause` | A mount is killed, or paused for 5 s and 35 s, while a paused node keeps its stripes incomplete |
+| `mount-pause-rebuild` | Six times, all mounts are paused for 10 s between a stripe and its commit, while two of its columns are lost and rebuilt. `fsck` runs each time |
+| `worker-kills`, `worker-upgrades` | Random mounts lose their worker 200 times, or are upgraded in place 100 times |
+| `upgrades` | `local upgrade` to a copy of the binary with the next protocol version, and back. Then `pause+empty-metadata` in a mix of both, the upgrade and `finalize`. It takes 10 minutes |
+| `three-dead`, `three-corrupt` | The data drives of three nodes fail, or have a wrong bit in every block, and then return. Some ranges must give `EIO` and all others the right bytes. With dead drives, `fsck` must list each affected file |
+| `outage` | All nodes are down for more than 35 s |
+| `quick` | A killed mount, `pause+old-metadata`, `kill+empty-data` |
+
+The `cleaning-*` scenarios stop the workload first. They and `transaction-crashes` use breakpoints: a node that was started with `SHINGLEFS_BREAKPOINT_DIRECTORY`
+sends itself `SIGSTOP` at a step after which a file in that directory is named.
+
+Every scenario ends alike: the cluster must become healthy and pass `fsck`; every process is killed and restarted; two more nodes
+are killed; and every path is read back. Each step has 120 s.
+
+## Mutations that it caught
+
+`tests/mutations/run.py` removes one safeguard at a time in a temporary copy:
+
+```sh
+tests/mutations/run.py --build 'cargo build -p shinglefs' --mutation data-flush -- target/debug/shinglefs fault-test run cluster-crash
+```
+
+| Mutation | Scenario | Result of one run |
+|---|---|---|
+| `data-flush`: appends are acknowledged without a flush | `cluster-crash` | Caught: acknowledged bytes give `EIO` |
+| `read-hash`: reads skip the writer's hash | `three-corrupt` | Caught: `CorrectBytes` |
+| `retry-fence`: a retried request is executed again | `leader-kills` | Caught: `LinearizableNamespace`, `NoErrors` |
+| `lease-fence`: a commit is accepted after its lease was lost | `mount-pause-rebuild` | Caught: `fsck` finds short columns |

@@ -141,7 +141,7 @@ and two winners of a race. It also found real faults of older builds, each withi
 | Commit e9ef178, before the handling of unknown calls | 485 violations by appends, and nine renames with several winners |
 | Before the merge of mapped pages | 424 violations by 206 stores, all 38 conflicting stores, and zeros in 7 of 26 series of reads beside truncations |
 
-The first checker's controls are the mutations in [fault-test.md](../docs/internals/fault-test.md#what-it-can-detect), which were not repeated.
+The first checker's controls are the mutations in [fault-test.md](fault-test.md#mutations-that-it-caught), which were not repeated.
 
 ## Not covered
 
@@ -195,3 +195,22 @@ Each check reviewed every removed or changed line of a test. From commit c214785
 | | The simulator restarts a node that is no victim within 100 ms if it crashes again before its first heartbeat, because seed 406928 made a third node lost. Its checks are unchanged |
 | 8ddb483 to c214785 | In `leader_with_full_drive_hands_over_to_a_voter_with_free_space`, the other voters have 8 MiB instead of 3, which they also filled, against the test's premise. It now asserts that only one node is full |
 | | `hole_remains_beside_overlaid_write` was removed with its subject. `entry_survives_only_while_it_is_used` no longer exercises the key that is derived from an extent |
+
+## Summary of the run on separate machines
+
+On commit 393c0f9, the workload ran under faults for 33 minutes on 20 storage and four client virtual machines, aged and 85% full, beside a second workload with its own checker.
+Processor speeds differed by up to a factor of two.
+
+| Quantity | Result |
+|---|---|
+| Faults | 96: power loss, pauses, partitions, slow disks, packet loss, clock steps, and three destroyed nodes, two of them at once |
+| Operations of both workloads | 1,246,823 |
+| Lost, outdated or wrong data or names | None |
+| Errors caused by faults | Six `EIO` and three `ESTALE`, all on a client whose sessions had expired |
+| Defects | One `EOPNOTSUPP` from an untraceable append beside a truncation, which commit 229130b fixes; a refused `RWF_NOAPPEND` write can change the modification time |
+| Longest `fsync`, `rename` and wait for a lock, in 23 s without a fault | 2 s, 2 s, 5 s |
+| The same with faults of one or two nodes, destroyed ones included | 12 s, 11 s, 16 s |
+| The same when all nodes lost power | 10 s, 9 s, 25 s |
+| The same when all nodes lost power beside destroyed ones | 18 s, 20 s, 27 s |
+| Longest wait for a lock after a client's power loss; if all nodes then lost power too | 32 s; 60 s |
+| The 58 scenarios, on one machine | All pass. On the preceding commit, [`old-data+old-data` failed](lost-state.md#a-late-commit-to-an-old-data-drive) |

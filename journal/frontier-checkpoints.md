@@ -78,3 +78,15 @@ Grants, binds, commits and keep-alives grew fourfold. Pings grew 14-fold, from 1
 **The question for a real run:** does one shard leader, with its CPU time, open 736 segments and grant 8,192 stripes within 1.25 times T1's time? Readers do not bear on that, nor does the fill.
 The smallest run has 320 nodes of 23 drives with 32 zones at scale 256 on 40 machines of 8 cores, and 256 mounts on 8 more. Each of those 8 runs
 `bench checkpoint --profile model-full --nodes 320 --fill 0 --config admin.toml --emulated-drives --host-count 8 --checkpoints 10`. The same with 80 nodes and 64 mounts on a quarter of the machines gives the divisor.
+
+## What a checkpoint needs
+
+| Resource | Rule for a checkpoint of B bytes |
+|---|---|
+| Data drives | A save takes 0.2 s plus B ÷ (drives × rate). The rate is 150 MB/s for the first 0.8 s, and then 68 MB/s beside readers that take 52 MB/s of each drive. A large restore beside them gets 77 MB/s |
+| Links | A host sends 1.25 times its bytes, and a node receives 1.25 B ÷ nodes |
+| Free space | B for each retained checkpoint, and one more. Up to 0.1% of the capacity is writable at once; a larger checkpoint waits for the cleaner unless an old one was deleted first |
+| Mount memory | The default, at any size: a writer waits for its buffer |
+| Shards | One, for the directory. Each TB adds about 500 segments |
+
+The rates are from the simulator with 120 drives of 200 MB/s. So 1,840 drives save 0.9 TB in about 7 s, 5.29 TB in 42 s and 18 TB in 2 to 2.5 minutes.

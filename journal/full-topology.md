@@ -144,3 +144,20 @@ and not the first. Profiles of the nodes showed the others:
 The first two changes gave 1,800 files/s, and all four 5,300 to 6,500. Other work loaded the machine differently in each of these single runs, and the
 first had its drives on a disk, the others on tmpfs. A mount that writes to a shard less than once a second still pays a lease for each file: holding it
 longer would take three open zones for every pair of mount and shard.
+
+## More nodes
+
+`bench checkpoint --nodes N` changes the shards, mounts, ranks, readers and churn with the nodes. These runs are a **scale model** at scale 256, 10% full and not aged. Ten to 27 nodes, or
+17 to 50 mounts, shared each virtual machine of 8 cores, and those lost up to 40% of their CPU time to other tenants.
+
+![Checkpoint time by cluster size](../docs/images/cluster-sizes.svg)
+
+| Nodes × drives | Ranks | Median; worst | Last create; last `fsync`, in the median |
+|---|---|---|---|
+| 20 × 23, two runs | 128 | 1.66; 2.23 s, and 0.96; 1.19 s | 0.98; 1.59 s in the first |
+| 80 × 23 | 512 | 1.42; 1.72 s | 0.90; 1.25 s |
+| 320 × 6 | 512 | 2.65; 6.31 s | 1.66; 2.15 s |
+
+The target, 1.25 times the time of 80 nodes, is **missed** on these machines. 320 nodes of 23 drives have not run, and the main job with 1,500 clients
+has [no valid run](checkpoint-tail.md#runs-on-56-machines). An aged `model-small` on one machine of 32 cores, with 1,490 library clients that looked up 750 names a second for 90 s from
+before the first checkpoint, took 0.62 to 0.85 s in five checkpoints.

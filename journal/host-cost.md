@@ -96,3 +96,52 @@ That needs the fused pass which sends each tile to ten connections while it is i
 | Shared, load average 27 to 47; one run each, in turn | 16; 150 MB | 4.2; 0.90 | 3.2; 0.73 |
 | The same at 11 to 18; two runs | 20; 500 MB | 9.5 to 9.8; 1.9 to 2.0 | Timed out |
 | Another, idle; three runs | 32; 500 MB | | 5.2 to 6.4; 0.69 to 0.94 |
+
+## One host, before and after
+
+True sizes with HDD timing on 12 x 2 drives, on the machine of the next section. Figures are medians of three alternating runs, or single runs in parentheses.
+
+| | `8881a29` | `01a54ab` | Target |
+|---|---|---|---|
+| 8 ranks of 470 MB on 96 drives: save; restore, GB/s | 2.7; 2.5 | 3.5; 4.0 | 5 |
+| Their CPU s/GB, of the mount and the ranks | 1.9; 1.7 | 2.7; 2.9 | 1.0 |
+| Cold `tar c` of 200 small files; of 2,000, files/s | 69 | 1,020; 1,250 | 1,000 |
+| `tar x`, files/s | 33 | 51 | 60 |
+| `shinglefs import` of 10 kB files into one directory; with `--no-verify`, files/s | | 9,100; 11,700 | 10,000 |
+| The same for large files on 96 drives, GB/s | | (1.9; 3.2) | 5 |
+| One process loads 403 MB with plain reads, GB/s | | 0.89 | |
+| safetensors; `torch.load(mmap=True)`; `torch.distributed.checkpoint` | | 0.69; 0.63; 0.42 | 0.71 |
+| Drive time of a random 8 KiB window, times that of `pread`: Python's `read`; `numpy.memmap` | | (1.14; 1.22) | 1.5 |
+| Warm `import torch`, with the interpreter on the mount too, times a local disk's | | (3.0) | 1.3 |
+
+## Against other filesystems
+
+```sh
+scripts/peers/compare posix                  # as root on Debian 12
+scripts/peers/compare dlio shinglefs cephfs
+```
+
+Each filesystem gets a new cluster on tmpfs with four FUSE mounts, so the figures compare software cost. shinglefs (`01a54ab`) has its defaults, TLS included.
+The host was an idle virtual machine with 32 vCPUs of an AMD EPYC without AVX-512. Files are read through another mount than their writer's, and verified.
+The first two columns are the median and range of three alternating runs; the others are one run.
+
+| | shinglefs | CephFS | GlusterFS | MooseFS |
+|---|---|---|---|---|
+| Checkpoint of 64 x 64 MiB, GB/s | 3.96 (3.92-4.27) | 1.85 (1.84-1.99) | 1.13 | 0.77 |
+| Its CPU s/GB, of all processes | 5.9 (5.9-6.4) | 14.3 (13.7-14.6) | 22.5 | 20.4 |
+| Restore, GB/s | 5.02 (4.52-5.15) | 2.92 (2.59-2.96) | 1.35 | 5.12 |
+| Its CPU s/GB | 5.7 (5.7-5.9) | 7.9 (7.6-8.4) | 18.8 | 4.9 |
+| One stream of writes, GB/s | 1.39 (1.38-1.41) | 0.59 (0.55-0.60) | 0.30 | 0.56 |
+| One stream of reads, GB/s | 1.15 (1.14-1.27) | 0.66 (0.63-0.69) | 0.47 | 0.65 |
+| 16 processes write files of 4 to 128 KiB with `fsync`, thousand/s | 2.6 (2.3-2.7) | 1.5 (1.3-1.5) | 0.6 | 2.3 |
+| Read | 9.1 (9.1-9.2) | 1.6 (1.5-1.6) | 0.9 | 8.6 |
+| Create | 6.2 (6.0-6.3) | 3.7 (3.5-3.8) | 1.2 | 13.5 |
+| Stat | 26.5 (24.8-27.1) | 2.3 (2.0-2.3) | 3.9 | 30.3 |
+| Rename | 5.9 (5.6-6.1) | 1.6 (1.4-1.7) | 1.1 | 11.3 |
+| Unlink | 7.4 (6.9-7.4) | 1.5 (1.4-1.6) | 1.7 | 16.8 |
+
+The checkpoint is 2.1 times as fast as on CephFS, against a target of 3.5. Commit `8881a29` was [faster in most rows](host-cost.md#second-comparison).
+Large transfers are bound by the CPU time of copies, and small operations by [the serial path through RPC and Raft](latency-floors.md).
+
+The peers are Debian 12's packages, without encryption and [tuned for speed](../scripts/peers/run-on-cluster). CephFS 16 (`ceph-fuse`) and GlusterFS 10 are coded 8+2, and
+were not consistent across mounts in an earlier check. MooseFS 3 keeps three copies and has one unreplicated master; in one trace its `fsync` returned before its servers had flushed.

@@ -24,3 +24,8 @@ The same test now stores 9,648 links, in shards of 1.27, 1.16, 1.48 and 1.35 MB 
 All names of a directory are still on one shard, so they limit it.
 
 On ca0dbb47 the test stored 9,840 links, in shards of 1.28 to 1.39 MB. A checkpoint's directory is far below the threshold ([frontier-checkpoints.md](frontier-checkpoints.md#12000-ranks-in-one-directory)).
+
+## A burst in one directory
+
+On one shard, 4,096 ranks on 512 library clients create and rename their files in 0.19 to 0.28 s, or up to 0.32 s on new
+connections (`bench metadata burst`; five nodes with HDD timing and the clients on 8 cores).

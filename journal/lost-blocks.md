@@ -48,3 +48,18 @@ A CRC is linear over GF(2) only, so it could check P but not Q. A plain XOR of b
 number of blocks. Shifting each block by a seeded offset keeps the linearity and costs no multiplication.
 
 Finding wrong parity did not suffice: a rebuild copied any column that passed its CRCs. A damaged column is now always decoded.
+
+## What each task does with an undecodable block
+
+No read error counts as permanent. A zone that is absent, or has failed on an undecodable codeword, is *kept* until no file has the lost bytes or its drive is removed.
+A segment is left as it is while more than two of its columns are absent or corrupt in their first, middle and last block, since the cause may be a controller or firmware.
+
+| Task | Result |
+|---|---|
+| Rebuild, drain | The column gets a placeholder, and the segment records the blocks and the kept zones. The planner reads those again at least every 30 s, and rebuilds a column that it can decode |
+| Cleaning, with a kept zone | The range stays in the segment, which records the blocks and the kept zones |
+| Cleaning, without one | The file's range is marked as lost. Such a segment is cleaned at once, because the rest of the codeword has no parity |
+
+Before a drain ends, the shard reads the drive's blocks of the recorded codewords: all of them, or a sample of up to 64 per segment. A valid one that exists nowhere else makes the drain wait.
+A column of the trash makes it wait only if the codeword may become decodable, counting the drives that do not answer, or if the block holds a deleted file that has lost no byte in that codeword.
+With more than 64 such codewords, a kept zone waits for any valid block.

@@ -88,3 +88,14 @@ A mapping of a file that its mount has opened only for reading is neither hashed
 | Interleaved overwrites of a large mapping fail with `ESTALE` | Their copies are evicted. Keeping each with its buffered page would double the write buffer |
 | `ESTALE` for an untraceable reader of a truncated file directly in the root, beside opens with `O_CREAT` | The mount's lookup needs the root's lock, whose holder waits for the fill |
 | A lock, an unlock or a `rename` during a direct read into a mapping of that file | They must drop or write back the pages, and the kernel ignores the read's pins. Reasoned, not observed |
+
+## Which descriptors bypass the page cache
+
+The `open` decides whether a descriptor bypasses the page cache. Before Linux 6.6, only `O_WRONLY` and appending ones do.
+
+| Descriptor | Bypasses the cache |
+|---|---|
+| `O_DIRECT`, or writable with `O_APPEND` | Always |
+| `O_WRONLY` | Unless an `O_RDWR` descriptor on that mount has read or mapped the file |
+| `O_RDONLY` | The same, but only if the file is being written on that mount or has changed in small steps within 5 minutes. Beside a mapping with stores, one commit does not count as such steps |
+| `O_RDWR` | Only beside an earlier one with dropped writes, as all descriptors then do |

@@ -27,7 +27,7 @@ A periodic digest runs on all voters at once, so it sleeps as long as it compute
 
 ## The time of a commit
 
-A report inferred 7.2 ms for a commit whose flush takes 4 ms, from file operations that include lookups and FUSE requests. [Alone](../docs/internals/replication.md#performance), one caller takes 4.8 ms, and 64 take 7.8 ms.
+A report inferred 7.2 ms for a commit whose flush takes 4 ms, from file operations that include lookups and FUSE requests. [Alone](raft-log.md#performance-of-a-group), one caller takes 4.8 ms, and 64 take 7.8 ms.
 The difference is the running flush: callers that a flush has just released miss the next one, so they form two sets that alternate.
 
 Delaying each flush until those callers return would merge the sets. Their cycle would be a flush, 0.8 ms, their own round trips and a timer's millisecond, instead of two flushes.

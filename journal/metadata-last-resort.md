@@ -60,3 +60,18 @@ Not done: columns that were moved after a copy could be found again by their hea
 
 Two of 1,200 simulator seeds ended with a node whose replicas had stopped after one failed write. Restarting that node in the test would have hidden that an operator was needed.
 The node now replays the drive by itself. It first reads the label, because a replay takes a drive that fails every read for a corrupt log and erases it.
+
+## What a recovery changes
+
+| Part | Change |
+|---|---|
+| Ids | The term rises 4,096 above the highest in any source or zone header. Inode ids, session ids, data versions and the map's version continue from values derived from it, so none recurs |
+| Columns | One that has moved is found by its zone header, during the recovery or when its drive returns, and is read whole to find its undecodable blocks. One that is missing, or on a removed drive, is rebuilt, or counted as lost once all absent drives are removed. A restored cluster map may lack a drive, so the segment then stays until the unreadable files are deleted |
+| A shard that the restored map lacks | It is added if a replica, copy, export or zone header names it |
+| Sessions | They end, and open segments are sealed. Requests in flight fail with `EIO` |
+| A name whose inode is lost, or the second name of a directory | It is removed, and printed |
+| An inode without a name | It gets one in `/lost+found-TIME`, which only root can enter, and leaves its quota tree |
+| Link counts and parents | They are set from the names |
+| A file that was renamed or linked to another shard after the source | It keeps all names. Those on a restored shard become hard links of one copy, also above a quota, and are printed. If the file is unreadable, or under 5% of the capacity would remain, they stay hard links of the original, which is printed too |
+| Other hard links | They stay, unless one shard has had over 131,072 renames and links with others since the source. Then all that cross a restored shard's boundary are treated as above |
+| Copies | They are replaced |

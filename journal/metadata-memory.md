@@ -51,3 +51,19 @@ The extents and the segment index have since moved to packed pages; [metadata-sc
   cannot construct names that fill a bucket.
 - Times are 64-bit nanoseconds. Separate seconds and nanoseconds would add 16 bytes per inode.
 - Directories, symlinks, extended attributes and locks are in side tables, which files do not pay for.
+
+## Resident memory per file
+
+`cargo run --release -p shinglefs-metadata --example measure_memory -- FILE_COUNT FILES_PER_DIRECTORY`
+creates files with a 20-byte name and one extent, then replaces as many at random. These figures are
+from single runs on one core of a loaded 32-core machine, with glibc's allocator:
+
+| Files | Per directory | Resident bytes per file: new; after replacement |
+|---|---|---|
+| 1,600,000 | 1,000 | 221; 242 |
+| 5,000,000 | 5,000,000 | 224; 242 |
+| 16,000,000 | 1,000 | 221; not measured |
+
+The cap is compared with an estimate that all replicas compute alike: 225 bytes for such a file. The
+estimate adds 72 bytes for each further extent, the name's length plus 32 bytes for a name above 29
+bytes, and 416 bytes for a segment. While a snapshot is written, the pages that change exist twice.

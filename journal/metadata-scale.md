@@ -211,3 +211,137 @@ descriptors. Its 2,000 reads/s also exceeded the seeks of 20 drives.
 
 Writing a test for adding shards showed a dead end: a full shard refused `mkdir` even when the new directory was going to another
 shard. With all shards full, added shards could never be reached. Such a name may now use the eighth above the cap.
+
+## Measured figures
+
+All figures are with TLS, five voters, and emulated drives under the HDD timing model. Unless a section says
+otherwise, they are from one virtual machine with 32 AMD EPYC cores and 125 GB. **Other work kept its load average
+between 50 and 600.** The nodes and load generators ran at a raised priority and still waited for a core, so
+latencies include scheduling delay. A node had 4 to 8 worker threads.
+
+```sh
+shinglefs local up --dir DIR --nodes 5 --shards 1 --mounts 0 --drive-model hdd \
+    --metadata-drive-size 16GiB --drive-size 16GiB --zone-size 256MiB
+load="shinglefs bench metadata --threads 4 --config DIR/admin.toml --pids DIR/pids"
+```
+
+### One shard's throughput
+
+```sh
+$load --files 100000 fill
+$load --files 100000 run --seconds 10 --mix create=1 --concurrency 32
+$load --files 100000 run --seconds 5 --mix lookup=1
+```
+
+| 64 clients; three runs | Per second | p99 | Target |
+|---|---|---|---|
+| Durable creates | 46,800; 43,000; 38,600 | 73; 73; 80 ms | 30,000/s |
+| Lookups | 145,000; 127,000; 125,000 | 17; 19; 20 ms | 100,000/s |
+
+The leader used 2.1 to 2.9 cores. More load adds latency and costs no throughput: a leader with two cores served 15,600
+creates/s with 16,384 in flight, and 15,700 with 65,536.
+
+### Several shards
+
+These figures are from separate virtual machines: five of 2 cores for each shard, with a round trip of about 2 ms,
+and tunnelled traffic that uses those cores. They are medians of two to six runs;
+[the journal](full-topology.md#batching-point-reads) has all runs.
+
+| Per second | 1 shard | 8 shards | Ratio; the target is 6 |
+|---|---|---|---|
+| Durable creates; per shard 32 clients with 128 in flight | 19,500 | 131,000 | 6.7 |
+| Lookups; 32 clients, each with 64 in flight per shard | 130,000 | 877,000 | 6.8 |
+| Lookups; 16 clients with 1,024 in flight | 119,000 | 902,000 | 7.6 |
+| Lookups; 256 clients, each with 8 in flight per shard | 57,000 | 295,000 | 5.2: **missed** |
+
+A client batches its lookups once four are in transit to one leader. With fewer, each takes its own packet, and on
+these machines packets limit a leader.
+
+### One shard's size
+
+`$load --files 16000000 fill --clients 16 --concurrency 400` writes and fsyncs files of 100 bytes, 1,000 per directory. Memory is a
+voter's whole resident set, divided by the files that have an extent. Each restart followed a `SIGKILL` of all nodes. The latencies are those of
+this load, for 60 or 120 s, while snapshots ran most of the time and the cleaner converted the staged files:
+
+```sh
+$load --files N run --seconds 120 --mix create=1 --rate 5000 --concurrency 256 &
+$load --files N run --seconds 120 --mix lookup=1 --rate 20000 --concurrency 128
+```
+
+The clusters with three running voters had seven nodes. Two of the shard's
+voters were in maintenance and stopped, so every commit waited for all three others.
+
+| One cluster each | 1.6 million | 1.6 million | 16 million | 16 million | Target |
+|---|---|---|---|---|---|
+| Running voters | 5 | 3 | 5 | 3 | |
+| Peak memory | 552 to 653 MiB | 528 to 631 MiB | 3,537 to 3,849 MiB | 3,443 to 3,540 MiB | |
+| Per file, at the peak | 362 to 428 B | 346 to 414 B | 232 to 252 B | 226 to 232 B | 256 B at 16 million |
+| Per file, after the conversion | | 324 to 364 B | | 211 to 217 B | |
+| Snapshot | 0.27 GB, in 10 s | 0.27 GB, in 10 s | 2.3 to 2.4 GB, in 82 to 86 s | 2.4 to 2.7 GB, in 79 to 95 s | |
+| Restart during the conversion, until the first answer | 6.5 s | 15 s | 37 s | 36 s; 22 s after the conversion | 60 s |
+| Create p50 | 42 ms | 51 ms | 45 ms | 55 and 51 ms | |
+| Create p99 | 75 ms | 102 ms: **missed** | 67 ms | 130 and 118 ms: **missed** | 100 ms |
+| Lookup p99 | 21 ms | 17 ms | 7 ms | 10 and 9 ms | 100 ms |
+
+These runs had no pacing of snapshots and zone resets. Their slowest creates at 16 million files, up to 0.5 s, occurred when a voter reset the zones of its previous snapshot.
+
+At 16 million files, the peak was at most 2% above the estimate that `shard_memory` limits. About 250 MiB of a busy node do not depend on the file count. Inserts into one large directory also copy all of its pages while a
+snapshot holds the old ones. A snapshot takes longer under load, because the drive seeks between it and the log. At saturation, creates
+have a p99 above 100 ms during a snapshot. [The journal](metadata-scale.md) has the earlier runs.
+
+`$load --files 5000000 --files-per-directory 5000000 list` lists one directory of 5 million entries:
+
+| Interface | Time | Peak memory of the client process |
+|---|---|---|
+| Client library | 2.7 s | 34 MiB |
+| Mount, with `--mount` | 5.4 s | 110 MiB, from 66 MiB before |
+
+### 1,500 clients
+
+The cluster had 10 nodes, 4 shards and 20 data drives. There were 256 FUSE mounts, and 1,244 library
+clients in two processes. They ran 5,000 operations/s for 30 s, once:
+
+```sh
+run="$load --files 100000 run --concurrency 4 --seconds 30 --mix stat=85,read=4,create=10,save=1"
+$run --clients 622 --rate 2075 & $run --clients 622 --rate 2075 & $run --clients 0 --rate 850 --mounts DIR/mnt/*
+```
+
+| Operation | Library p50 | Library p99 | Mount p50 | Mount p99 |
+|---|---|---|---|---|
+| `stat` of a path | 3.9 ms | 28 ms | 4.6 ms | 48 ms |
+| Open, read, close | 14 ms | 63 ms | 17 ms | 81 ms |
+| Create | 10 ms | 28 ms | 15 ms | 68 ms |
+| Create, write, fsync, rename | 68 ms | 121 ms | 75 ms | 190 ms |
+
+The library columns show the worse process. The busiest node used 0.6 cores, and the largest 621 MiB.
+The 1,244 library clients connected to all shards in 1.9 s, with no election. In a second run the leader
+of the root's shard was killed: there was exactly one election, no operation failed, and the slowest
+took 2.1 s.
+
+### A full node
+
+| Measurement | Result | Command |
+|---|---|---|
+| Start of a node with 24 drives of 74,508 zones of 64 KiB, 85% written; three runs | 0.8 to 1.4 s | `cargo run --release -p shinglefs-zone --example fill_zones -- DIR/nodes/0/data-*`, then `local up` |
+
+The timing model charges nothing for a zone report, which a real drive needs some time for.
+
+## The load generator
+
+`shinglefs bench metadata` runs against any cluster for which it has `admin.toml`. Each library client
+has its own connections, sessions and caches. A wrong answer or an error fails the run. The files stay.
+
+| Phase | Does | Checks |
+|---|---|---|
+| `fill` | Creates `/tree-N`, with N files per directory and the directories on all shards in turn | |
+| `run` | Runs `--mix` on Zipf-distributed files. With `--rate`, latency counts from the time an operation was due | Owner, size and content of each file; that each client's new files are listed exactly |
+| `list` | Lists the tree | Each name exactly once |
+| `burst` | Lets eight ranks of each client create and rename a file in one directory | The listing |
+
+With `--rate`, each of a client's `--concurrency` workers has its own arrival times and runs one operation
+at a time. Keep rate × latency per worker below 0.1, or the percentiles include queueing in the generator.
+
+A client that reads data holds two sockets per node, so the open-file limit bounds the clients of one
+process. To measure scaling, create a cluster with 1, 2, 4 or 8 shards and five nodes for each, run
+`fill` once, start `run --json` on several hosts at once, and add up their `per_second` fields. Add
+hosts until the sum stops growing.

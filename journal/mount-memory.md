@@ -64,3 +64,16 @@ the first four changes: the medians were 1.06, 0.90 and 0.90 s before, and 0.92,
 after. Both had outliers above 2.5 s on the loaded machine.
 
 The mount also purges every 32 s while it has over 128 MiB. Without that, an idle mount kept 727 MiB after 512 writers and 8 readers; now it keeps 198 MiB. Its peak was 909 to 928 MiB in those two runs.
+
+## Measured peaks
+
+Peak resident memory of one mount with a cap of 1 GiB, at true sizes with HDD timing, on a loaded machine. The last two columns are from a
+development build, with writers that start at a barrier; the others are from commit `dd14e08`.
+
+| | 8 writers | 8 readers | 512 writers | 2,000 files of 1 MiB, open and read at random | 8 writers and 8 readers | 512 writers and 8 readers |
+|---|---|---|---|---|---|---|
+| Runs | 9 | 9 | 3 | 3 | 6 | 3 |
+| MiB | 816-849 | 618-733 | 873-890 | 977-986 | 940-959 | 917-958 |
+
+An idle mount returns its buffers, and kept 198 MiB after a peak of 928 MiB.
+Mappings of writable files take up to 64 MiB more, and about 70 bytes for each cached page, up to 100 MiB for a file.

@@ -67,3 +67,67 @@ reduce that risk's expected size.
 The first rule moved a shard's leadership only to a voter that led at least two fewer groups. A test
 that adds two nodes to five stalled: the busiest leader shared no group with the idle nodes. The rule
 now also makes a neutral move when that frees a voter of the busiest leader's shard.
+
+## Estimate of durability
+
+A segment survives any two lost columns, and a Raft group any two lost voters. This section estimates
+how often a third failure arrives in time to lose data. **All figures are arithmetic, not measurements.**
+
+### Assumptions
+
+| Quantity | Value |
+|---|---|
+| Nodes; data drives | 80; 1,920, as if the 80 metadata drives were additional, of 74,508 zones of 256 MiB, 85% written |
+| Columns per drive; segments | 63,300; 12.2 million |
+| Drive failures | 26 per year, independent |
+| Drive throughput with 8 MiB requests | 155 MB/s |
+| Unreadable bits | 1 in 10^15 |
+
+### What failures share
+
+There are no fixed copysets, so over time a segment's drives are close to a uniform choice on ten
+distinct nodes (allocation.md). Each segment contains 45 pairs and 120 triples.
+
+| Failed set | Possible sets | Segments that each set shares |
+|---|---|---|
+| Two drives on different nodes | 1.82 million | 300 |
+| Three drives on different nodes | 1.14 billion | 1.3 on average; at least one for 72% of the sets |
+| Two nodes | 3,160 | 173,000 |
+| Three nodes | 82,160 | 17,800 |
+
+Drives of one node share no segment, except a moved drive until its repair. With five or more racks of two nodes, a rack holds at most two columns
+of a segment, also when the cluster is full.
+
+### Repair time
+
+A rebuild reads eight columns and writes the missing ones, spread over all surviving drives.
+Segments that lack two columns go first, and without a budget once one of the two is lost.
+
+| Repair | Bytes moved | Time of each drive | Elapsed |
+|---|---|---|---|
+| One drive | 153 TB | 8.6 min | 1.4 h at 10% of drive time |
+| Segments that two drives share | 0.8 TB | 3 s | Bound by detection and scheduling |
+| One node | 3.7 PB | 3.5 h | 35 h at 10% of drive time |
+| Segments that two nodes share | 465 TB | 27 min | 27 min if nothing else runs |
+
+The measured rebuild of one drive takes as long, with a larger share of the busiest drive. A failed drive is rebuilt at once, and a silent node after `node_settings.grace_period` (10 minutes).
+
+### Chance of loss
+
+The table assumes slower repairs than those above: 2 h for a drive, and
+15 minutes for the segments that lack two columns.
+
+| Event | Calculation | Per year |
+|---|---|---|
+| A second drive fails during a rebuild | 26 x 26 x 2 h / 8,766 h | 0.15 |
+| A third fails before the shared segments are repaired | 0.15 x 26 x 0.25 h / 8,766 h | 1.1 x 10^-4 |
+| The three share a segment | x 72% | **8 x 10^-5** |
+| Instead, one of the 0.64 TB read for the shared segments is unreadable | 0.15 x 0.5% | **8 x 10^-4** |
+
+The first kind of loss affects about two segments, or 1.1 GiB of file data. The second affects at
+most three blocks per unreadable block. Scrubbing lowers it by repairing bad blocks beforehand.
+In both cases reads of those ranges return EIO (P5), and all other data stays readable. After the second, the rest of the segment
+regains its redundancy.
+
+Copysets from 200 shuffles would lower the 72% to 0.4%, and raise the size of each loss by the same
+factor. The expected number of lost bytes is the same.

@@ -53,3 +53,32 @@ replicas write at the same log position, are the suspect.
   first and only then announced to openraft.
 - RPC handlers run concurrently, so a pipelined request can overtake its predecessor and look like a log conflict. The follower holds it
   until its log reaches the request's previous entry.
+
+## Performance of a group
+
+`TMPDIR=/dev/shm cargo run --release -p shinglefs-replication --example measure_replication` runs five nodes in one process
+over loopback TLS, with 128-byte values and snapshots of 14 MB. Drive times come from the HDD timing model, whose flush takes 4 ms.
+Range of three runs on a shared, loaded AMD EPYC machine with 32 cores:
+
+| Callers | Proposals/s | p50 | p99 |
+|---|---|---|---|
+| 1 | 207 to 217 | 4.8 to 4.9 ms | 5.7 to 7.0 ms |
+| 64 | 8,100 to 8,300 | 7.8 to 7.9 ms | 10 to 13 ms |
+| 512 | 39,300 to 39,900 | 9.3 to 9.4 ms | 84 to 86 ms |
+| 4,096 | 72,900 to 77,300 | 29 to 40 ms | 122 to 145 ms |
+
+Four callers make 2.5 to 3.0 million lease reads per second.
+
+After its leader is killed, paused or cut off, a client's call completes within 0.49 to 0.65 s of simulated time (32 runs, half of them with a second voter dead):
+`cargo test -p shinglefs-sim failover_takes -- --nocapture`.
+
+## Limits of a metadata drive
+
+- The drive needs 16 zones of 16 KiB and 3 open zones. Each snapshot occupies whole zones, so 64 zones hold at most 36 replicas, and 1,024 large ones about 660. `create` and `set-shards` refuse more. A drive that already has more becomes full once about that many of them have written a snapshot.
+- A group writes a snapshot after 16 MiB of log, 1/64 of the drive or its share of 1/16 of the drive, whichever is least, but not before 1/12 of its last snapshot. Each replica adds up to a quarter to that, so that a majority rarely writes at once.
+- A command has at most 8 MiB or 1/32 of the drive. Proposals in flight on a node have at most 32 MiB or 1/32 of the drive,
+  and number at most 4,096. Further ones wait in arrival order.
+- Entries that are not purged are also kept in memory, compressed except for the newest 8,192. A leader refuses proposals with `Unavailable` while they exceed both
+  the snapshot's size and four times the first of those thresholds, unless no snapshot fits. A follower that holds back a purge beyond half of that receives a snapshot instead.
+- A node builds one snapshot and receives one snapshot at a time. While it commits, snapshots and zone resets get a quarter of the drive's time, in turns of 4 MiB. Resets do not pause once two thirds of the zones are used.
+- A group with fewer than three voters does not survive a blank or corrupt drive.

@@ -195,3 +195,31 @@ The cluster's busiest drive held 2.05 times the mean share of the corpus, and th
 - With even parity (378fbc6), a newly aged cluster had 1.72 times the mean on its busiest drive. The cleaner had moved 40% of the corpus, which undoes the balance.
 - At scale 256 a small file takes 1.4 blocks of 5.2 ms and a seek, so the model's limit is about 96,000 a second. Runs gave 75,000 to 84,000. Four times the threads did not
   raise the read latency, so the 8 cores probably limit it. Commit 8881a29 was not run at this scale.
+
+## Results of release 2004859
+
+These are single runs of the scale model `model-small`, with 128 zones at scale 256, 85% full and aged, on 8 cores. Rates and hours are extrapolated to 1,840 drives.
+
+`shinglefs bench restore --shape SHAPE`, with a development build just before `01a54ab`. The background readers all start 10 s before the first restore,
+and overload some drives for about 30 s.
+
+| Shape | Target | In those 30 s | Later |
+|---|---|---|---|
+| `standard` | 0.8 s | 1.01; in another run 2.08, 1.10 | 0.65 to 0.79, median 0.69 (19) |
+| `directory` | 1.0 s | 1.38 | 0.60, 0.63 |
+| `wide` | 1.25 s | 2.32, 1.60 | 0.62, 0.64 |
+| `narrow` | 1.5 s | 2.94, 1.12 | 0.66, 0.84 |
+| `shared-file` | 1.13 s | 1.73, 1.57 | 0.72, 0.69 |
+| `many-files` | 2.5 s | 6.11, 2.44 | 2.05, 2.08 |
+| `jobs`* | 3.13 s | 4.54, 5.42 | 6.29, 3.76 |
+| `large`* | 10 s | 10.9 | 10.3, 11.8 |
+| `standard` with `--slices 4` | 0.8 s | 3.97, 1.82 | 1.48, 1.45 |
+
+| `shinglefs bench corpus` | Result | Of the roofline | Target |
+|---|---|---|---|
+| Large files | 216 GB/s | 76% | 240 GB/s |
+| Shuffled mixed files | 119 GB/s | 61% | 165 GB/s |
+| Cold small files | 76,500/s | 58% | 115,000/s |
+
+The roofline is one seek and the transfer for each file or cell, on evenly loaded drives. The busiest drive works 1.10 to 1.16 times the mean.
+The model understates the last two rows, because its unscaled 4 KiB block takes 5 ms.

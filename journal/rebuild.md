@@ -101,3 +101,24 @@ checkpoint and its restore every 20 s, and a node's budgets cut to 6/23. The hou
 
 The chosen row keeps the weight, so readers that saturate a drive still get 90% of it. Its margin is that of sustained writes. Twice the `repair_bytes_per_second` gave 11.0 h. The slowest checkpoint of any row took 0.74 s.
 Two steps for six drives are eight for 23, so the default of `repair_memory` rose to 1.75 GiB. The runs were not aged, so the cleaner took little time, and `bench rebuild` was not repeated.
+
+## Results of release 2004859
+
+These are single runs of the scale model `model-small`, with 128 zones at scale 256, 85% full and aged, on 8 cores. Rates and hours are extrapolated to 1,840 drives.
+
+`shinglefs bench rebuild --checkpoint-interval 20` fails one drive beside readers, churn and checkpoints. The build was `cfc4398`. Directly after the fault runs, it took 1.71 h.
+
+| | Result | Limit |
+|---|---|---|
+| Time; its **extrapolation** to 17 TB | 147 s for 125 MB; 1.40 h | 1 h |
+| Readers: overall; worst 10 s | 100%; 100% | 90% |
+| Other nodes' drives that took part | 100% | 80% |
+| Busiest drive's repair time in any 10 s | 27.9% | 30% |
+| Busiest node's repair traffic, times the mean | 1.21 | 2 |
+| Slowest of eight checkpoints | 0.68 s | |
+
+The roofline is 0.55 h: nine transfers of 54 ms for each 8 MiB, in 27% of every drive's time. Each
+step waits for the busiest of its drives. The cap is now 60%, with which the simulator [rebuilds twice as fast](rebuild.md#a-whole-node-in-12-hours).
+
+**Two lost drives** share about 300 segments in the deployment, or 0.16 for each surviving drive. With commit `dd14e08`, two lost nodes that shared 0.4 for each
+surviving drive were protected again after 24 s, with readers at 75%. A column takes the same drive time at any scale, so the **extrapolation** is under a minute.

@@ -117,3 +117,31 @@ A connection is replaced when a call on it was abandoned and nothing has arrived
 call began. Cancellation counts like a timeout, because callers often apply their own. The old
 connection stays open for its remaining calls: closing it would let one slow drive read fail every
 other call to that node. The cost is that calls before and after a replacement can be reordered.
+
+## The cost of encryption
+
+Loopback with 1 MiB payloads on one connection, on a shared 32-core AMD EPYC virtual machine; CPU
+time covers both ends (`cargo run --release -p shinglefs-rpc --example measure_rpc`, three runs):
+
+| Mode | GB/s | CPU s/GB |
+|---|---|---|
+| Encrypted | 1.5-1.8 | 0.99-1.17 |
+| Authenticate-only | 2.9-3.0 | 0.49-0.51 |
+
+## Limits of a server
+
+Lengths are checked before memory is allocated.
+
+| Limit | Value | When exceeded |
+|---|---|---|
+| Message body | 16 MiB | The sender's call fails; a receiver closes the connection |
+| Payload | 32 MiB | The same |
+| Requests in flight, per control method | 64 MiB per connection, 256 MiB per server | The connection pauses for up to 1 s, then the request gets a retryable error |
+| Requests in flight, per bulk method | 256 MiB per connection, 2 GiB per server | The same |
+| Unsent responses above 4 KiB | 512 MiB per connection, 2 GiB per server | The response becomes a retryable error |
+| Connections per server | 131,072 | The new connection is closed |
+| Handshake | 5 s for the caller, 10 s for the server | The connection is closed |
+| Receiving or sending one frame on a server | 60 s | The connection is closed |
+
+Each request counts as its size plus 4 KiB. A process without the cluster's active protocol version is refused
+with an error that names both versions.

@@ -127,3 +127,87 @@ seeds 0 to 59 of a development build caught `data-flush` (seed 2), `read-hash` (
 
 The simulator also showed that a data drive that stalls for 30 s while its node starts stays unused
 until the next restart, and that a pooled narrow segment is widened only after its age limit.
+
+## What one seed does
+
+1. It starts 5 to 12 nodes, 2 or 3 shards and 2 or 3 clients. Data zones have 32 to 256 KiB and a
+   node has 30 to 120 of them, so cleaning, snapshots and the open-zone limit occur within seconds.
+2. It runs one or two rounds of faults under load. A round has two victim nodes: only they lose state
+   or stay away for long, while any other node may crash and restart within 2.5 s. The next round
+   starts once the cluster is healthy, apart from a damaged label, and every committed block is intact on its drive.
+3. In 15% of the seeds, three to five nodes then lose their data drives or power, and get them back.
+4. It stops the load, verifies every file and name, runs fsck, deletes everything, and waits until
+   only open segments hold zones.
+
+Each seed enables a random subset of the workloads and of the faults.
+
+| Workload | Check |
+|---|---|
+| Write, fsync and rename onto shared names, also across shards | Each name is an atomic register of whole files (P1, P2, P3, P5) |
+| Open, wait up to 6 s, read | The same, although the file was unlinked or the cleaner moved it |
+| Appends from all clients | Each record is whole, in its writer's order, at most once, and present if flushed (I4, I11) |
+| Overwrites, truncation and holes under `flock` and `fcntl` locks | One holder; the next finds the flushed changes and a prefix of the others (I4) |
+| Write-backs of shared pages without a lock | Every flushed byte stays (P1, P3) |
+| Racing changes of the same few names | fsck finds no orphan, loop or wrong link count |
+| Files and directories moved into each other | Each entry is at exactly one path from the root (P2) |
+| Bursts of cached lookups and listings beside renames | No client sees an earlier name or size than any other has seen (P2, P3) |
+| mkdir, link, unlink while open, rmdir | Link counts, `ENOTEMPTY`, contents |
+| Fill to `ENOSPC`, read, delete (10% of the seeds) | Contents; unlink needs no space |
+| In every seed: a tree gets a quota during renames, and is removed and restored | The usage is exact, the limit holds, and each file returns whole, or is reported if the cleaner needed zones |
+
+One operation in 25 gets a short timeout and may be cancelled midway.
+
+| Faults | Kinds |
+|---|---|
+| Crashes | Power loss with torn tails, or a killed process: at a random time, before a drive command, at one of 34 steps of two-phase commit, allocation, cleaning, rebuild and snapshot transfer, of a leader, of the whole cluster |
+| Clients | Crash, pause or isolation mid-stripe, also past the session timeout |
+| Network and time | One-way and partial partitions, which deliver late; connection resets; node pauses; wall-clock steps |
+| Data and metadata drives | Stall, dead drive, medium or head, failed writes, removal from the bus, dead and read-only zone, bit flip (also under a valid CRC), unreadable block, misdirected write, lost flush, old drive, empty drive |
+| Administration | Draining a node, adding a shard |
+
+An application may get only these errors, and only in an operation that began before their condition ended. A refused operation must have no later effect.
+
+| Error | Condition |
+|---|---|
+| An expired session | Its client is silent for 28 s or more, and 4 s after that |
+| `ENOSPC` | The live bytes and the reserve leave less than a tenth of the capacity or the largest write, or step 3 is in progress |
+| `EIO` | Step 3 is in progress, and has taken three columns of that segment |
+
+Every drive command is checked against the zone rules and the open-zone limit (P4). Twice a second, an
+audit compares the segment tables with a record of the drives' commands that no fault touches:
+
+| Invariant | Audit |
+|---|---|
+| I2 | The committed blocks of a segment's columns form codewords |
+| I3 | Every column has flushed its committed blocks |
+| I6 | A sealed segment never reopens or changes its length |
+| I7 | A zone's header names its column, and no allocation is written twice |
+| I8 | No referenced zone has been reset |
+
+The simulator does not cover FUSE and the kernel's caches, TLS, file-backed and real drives, data races
+between threads, drift between monotonic clocks, damage to the label in zone 0, or memory bounds (I12).
+
+## Extended seeds
+
+| Share | Extension |
+|---|---|
+| All | Some of: a broken link between a victim and a leader or a client; blocked ports; dropped large packets; a client link of 50 to 1,000 kB/s; a client silent for 8 to 27 s |
+| All | Files and ranges are cloned, changed and removed. The quota tree and the 85% fill contain clones |
+| All | After each repair, no small write, read or unlink may wait 5 s, unless the cleaner needs zones |
+| 50% | Dead data drives must be rebuilt before they return, and damaged metadata drives recover without a restart |
+| 5% | 10 to 20 replicas on each metadata drive |
+| 9% | The cluster is kept 85% full, on 168 zones for each node |
+
+## Liveness seeds
+
+With `--liveness`, a seed fills 12 or 16 nodes to between 10% and 90%, and then replaces, reads and flushes files. In each of four rounds, up to two nodes get a slow link,
+slow drives, pauses or partitions, either throughout or with a period of 0.1 to 10 s. The seed fails if a call returns an error or takes over 5 s.
+`cargo test` runs four seeds. Depending on the build, some of the seeds 0 to 49 fail [at 85% or more, beside two nodes that are nearly unusable](bugs/K19-writers-stall-beside-slow-nodes.md).
+
+`checkpoint_faults` times checkpoints and restores under random pairs of all fault kinds but packet loss. `SHINGLEFS_TEST_SEED` selects its seed, and `SHINGLEFS_TEST_LOG` a log level.
+
+## Model check of fences and sealing
+
+`crates/sim/tests/simulator/fence_model.rs` explores all states of one segment with two columns, two blocks and three epochs, with late and repeated
+requests and deposed leaders. It also confirms that it finds a violation without the drive's epoch check, without the comparison of the columns'
+lengths, and with commits to a sealed segment. It is a model, not the production code.

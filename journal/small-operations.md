@@ -78,3 +78,42 @@ Four of the eight are `GETATTR`s. A kernel TTL starts when the caller resumes, s
 `tar x` no longer commits an `fchown` that changes nothing, and made 51 files/s. Its three serial flushes take 12 ms of the 19.5 ms, and the emulator's timer is up to 1 ms late for each.
 
 32 ranks on four mounts that import torch at once send 43,000 shard requests in 7 s, and take 2.0 CPU s on the busiest node. 512 ranks were not run.
+
+## Real programs and small operations
+
+Every program runs at least as fast as on CephFS; rsync ties. Those that change many small files one at a time
+take 10 to 100 times as long as on a local disk, because each change is replicated before it returns.
+
+```sh
+tests/applications/run DIRECTORY/mnt/0 DIRECTORY/mnt/1
+```
+
+Seconds for saving on one mount and loading on another, as the median (minimum-maximum) of three
+alternating runs of commit af2fe0a, on a virtual machine with 32 vCPUs and Linux 6.18. Both clusters
+had their drives on tmpfs and the settings of `scripts/peers/compare`. The local disk is ext4 on the virtual disk, and its
+loads come from the page cache. fio ran on CephFS with its page cache on, because `mmap` fails without it.
+
+| Program | shinglefs | CephFS | Local disk | Ratio to CephFS |
+|---|---|---|---|---|
+| `torch.save`, `torch.load` | 0.84 (0.78-0.96) | 4.87 (4.63-6.32) | 0.66 (0.51-0.78) | 0.17 |
+| `torch.distributed.checkpoint` | 0.92 (0.89-0.96) | 1.70 (1.63-2.19) | 0.69 (0.64-0.85) | 0.54 |
+| safetensors | 0.77 (0.73-0.81) | 2.76 (2.73-2.85) | 0.21 (0.17-0.24) | 0.28 |
+| WebDataset | 1.65 (1.59-1.78) | 2.04 (1.99-2.05) | 1.39 (1.35-1.48) | 0.80 |
+| Hugging Face datasets | 0.71 (0.68-0.76) | 1.26 (1.21-1.27) | 0.48 (0.42-0.54) | 0.57 |
+| filelock, 200 updates | 1.94 (1.86-1.95) | 3.12 (3.03-3.13) | 0.19 (0.19-0.19) | 0.62 |
+| h5py | 0.79 (0.76-0.94) | 1.84 (1.69-1.90) | 0.43 (0.37-0.44) | 0.43 |
+| SQLite, 200 transactions | 5.28 (5.12-5.74) | 7.99 (6.86-8.18) | 0.41 (0.40-0.41) | 0.66 |
+| git, 1,000 files | 23.27 (22.98-26.23) | 33.41 (33.29-34.61) | 1.58 (1.49-1.77) | 0.70 |
+| tar, 1,000 files | 6.73 (6.49-7.42) | 9.37 (8.99-9.62) | 0.07 (0.07-0.07) | 0.72 |
+| of which extracting | 5.79 (5.65-6.44) | 3.26 (2.99-3.72) | 0.05 (0.05-0.05) | 1.78 |
+| rsync, 1,000 files | 11.23 (11.22-13.07) | 11.30 (11.28-11.84) | 0.28 (0.24-0.29) | 0.99 |
+| of which the first copy | 9.04 (8.97-10.57) | 5.23 (5.03-5.27) | 0.15 (0.13-0.15) | 1.73 |
+| fio | 10.29 (10.24-10.97) | 20.91 (20.06-21.56) | 4.56 (4.54-4.88) | 0.49 |
+| of which random 4 KiB `O_DIRECT` | 1.48 (1.45-1.63) | 12.29 (11.61-12.61) | 0.98 (0.97-1.03) | 0.12 |
+| of which random `mmap` | 6.74 (6.61-7.11) | 3.27 (3.22-3.62) | 1.86 (1.85-2.00) | 2.06 |
+
+The remaining gaps to CephFS are the creation of files by tar and rsync, and fio's random `mmap` job. The table excludes the
+[merge of mapped pages](fuse-contract.md#cost-of-the-merge), and its [copies](bugs/K45-read-into-mapping-is-lost.md#cost), which about double the CPU time of I/O through `O_RDWR`.
+
+One thread that makes sequential 4 KiB calls reads 0.84 to 1.18 GB/s through the page cache. It writes,
+or reads with `O_DIRECT`, 0.08 to 0.11 GB/s: each call is one FUSE round trip.

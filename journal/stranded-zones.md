@@ -26,7 +26,7 @@ Each figure is one run. The last column counts the seeds 0 to 49 of `shinglefs-s
 | None (37a06e1) | 110 s and ENOSPC; 29 s | 35 |
 | Moves; narrow segments before slow ones | 37 s; 17 s | 33 |
 | The next table | 5.2 s; 1.6 s | 45 |
-| [Hedges by the drive's estimate](#hedges); copies narrow if the data fits | See [performance.md](../docs/reference/performance.md#faults) | 47 |
+| [Hedges by the drive's estimate](#hedges); copies narrow if the data fits | See [the results](checkpoint-shapes.md#results-under-faults-up-to-release-2004859) | 47 |
 
 The moves alone ended ENOSPC but helped no seed. The logs showed these causes, whose remedies were not measured apart:
 
@@ -68,7 +68,7 @@ only 3 MB/s. It also mixed the surviving checkpoint data with cold data, so that
 | Change | Slowest checkpoint of that run |
 |---|---|
 | Twice the copies while the cleaner is behind (c52908e) | 32 s |
-| Also: short-lived survivors return to generation 0, the copy window doubles, and a burst borrows from the reserve for throughput (48da98f; not measured apart) | See [performance.md](../docs/reference/performance.md#faults) |
+| Also: short-lived survivors return to generation 0, the copy window doubles, and a burst borrows from the reserve for throughput (48da98f; not measured apart) | See [the results](checkpoint-shapes.md#results-under-faults-up-to-release-2004859) |
 
 The times on that cluster still rise from fault to fault: a double fault every 40 s makes tails faster than its cleaner removes them. Continuing the segments is the next step.
 

@@ -56,3 +56,35 @@ With 48 and 84 workers beside compilers, at load averages of 250 to 380, `status
 with the binary of 715c6151, so the product was not slower. Each node has its own scheduling group, while a test's commands share one with the simulator; the simulator therefore runs at the lowest priority.
 
 A build of the binary costs 30 CPU minutes at `opt-level` 1, and `cargo build` shares none of it with `cargo test`, whose features differ. One crate took 125 CPU seconds, 89 without local LTO, and 26 at level 0.
+
+## Byte model
+
+`tests/regressions/byte_model` changes files through two processes on each of three mounts, and compares every byte with a model. No call may fail.
+A seed selects one workload and its calls; their timing varies between runs.
+
+| `--workload` | Calls |
+|---|---|
+| 0 | Writes, appends, stores, truncations and holes, one at a time on any mount, without locks or `fsync`. Their order decides |
+| 1 | The same under a contended `flock`, `fcntl` or open file description lock, beside a reader without it |
+| 2 | Concurrent writes, stores and holes in interleaved rows of a growing file |
+| 3 | Concurrent appends, beside stores to the file's last page |
+
+```sh
+PYTHONPATH=tests/regressions python3 tests/regressions/scenarios/model/files_match_byte_model_under_faults.py --first-seed 1000 --seconds 3600
+```
+
+`files_match_byte_model_under_upgrades.py` upgrades the mounts continually. `files_match_byte_model_under_worker_kills.py` kills `--seed-count` workers under a contended lock: only a call on such a mount may fail, and no loss may go unreported.
+
+That variant kills or pauses up to two nodes, or pauses or isolates a mount, for up to 7 s at a time.
+
+## Parser fuzzing
+
+These tests mutate valid input from fixed seeds; they are not coverage-guided.
+
+| Parser | Test | Inputs |
+|---|---|---|
+| RPC frames, on both ends | `crates/rpc/tests/rpc/malformed_input.rs` | 6,000 |
+| Data blocks | `crates/erasure/tests/format.rs` | 2,000 |
+| Labels and zone headers, with a valid checksum | `crates/zone/src/record.rs` | 20,000 |
+| Raft log records and replay, with valid checksums | `crates/replication/src/store/fuzz_tests.rs` | 5,000 |
+| Raft log frames | `crates/replication/src/store/tests.rs` | A bit flip and a read error in every block |

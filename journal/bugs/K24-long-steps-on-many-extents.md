@@ -22,7 +22,7 @@ against 55 ms, measured in the same way. The time is still proportional to the e
 
 The conversion of staged files was not changed, because the overload did not recur. Its report in [metadata-scale.md](../metadata-scale.md) precedes the limit of 1,024 moves in flight (7e2ebfb).
 After a fill of 300,000 files on one shard, the cleaner converted the last 180,000 beside 500 creates a second. The slowest create took 90 ms
-(one run of `bench metadata` with a development build, without drive timing). [docs/operations/sizing.md](../../docs/operations/sizing.md) has the latencies during a conversion of 16 million files.
+(one run of `bench metadata` with a development build, without drive timing). [metadata-scale.md](../metadata-scale.md#one-shards-size) has the latencies during a conversion of 16 million files.
 
 ## Failed attempts
 

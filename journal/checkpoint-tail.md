@@ -124,3 +124,5 @@ A failover takes 0.49 to 0.69 s in the simulator, within its limit of 0.7 s. Hel
 
 On one host, with 715c6151, a saving mount sent 2 to 6 `GetAttributes` in a checkpoint of 0.8 to 1.2 s, and 12 to 14 in one of 2.4 s. Eight ranks renew the same directory at once.
 Joining those requests, and delaying the keep-alives that follow a create, are not built.
+
+[cleaner-throughput.md](cleaner-throughput.md) has the causes of the cleaner's deficit, and the later runs.

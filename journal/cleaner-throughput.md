@@ -10,3 +10,83 @@ With 1,504 mounts on an aged `model-full`, the cleaner copied 31 MB/s beside 7.8
 One host cannot hold an aged `model-full` of 128 zones: its drives take 230 GiB. The suspected limit is per node, and needs 23 drives on each of many nodes.
 **What bounds the cleaner on 80 nodes, and does the main job then meet T1 and T2 with 1,504 mounts?** The cluster has 80 machines of 3 cores, one for each node, and 16 of 8 for the mounts.
 With two nodes on 4 cores, ageing 128 zones was too slow to finish.
+
+## Setting
+
+**Scale model**: scale 256, 128 zones, 16 shards, 2 GiB metadata drives, round trips of 2 ms or more. Traffic passes through tunnels on the machines' own cores. The hypervisor took 20% to 60% of the CPU time
+of about a third of the machines, and which ones changed within minutes. Twelve client machines were exchanged for that reason, without a lasting effect. No case was reproduced on one host first, apart from the tests named below.
+
+| Cluster | Ageing |
+|---|---|
+| First | a4d64519, with two copies for each node. Filling and ageing took 18 minutes |
+| Second | The same, with four copies, and with staging spread over all drives to avoid the [moves](#hot-drives). 20 minutes |
+
+## Causes
+
+Each copy logged its waits. A file on each node changed single parameters while the job ran, so most comparisons are successive minutes of one run.
+
+| Cause | Evidence | Change | Gain by itself |
+|---|---|---|---|
+| One copy took its node's whole `cleaner_memory` | A task waited 10 to 26 s for memory, and then copied for 8 to 11 s. `model-small` has a quarter of the drives on each node, so it never met the limit | One copy for every five drives of a node (8401d250) | From 15 to 21 MB/s to 47 to 52 MB/s. That minute also had load-aware destinations |
+| All shards started every unused task | When space became scarce, each shard saw its own urgent victims beside the others' old scores. 1,396 tasks started in one second, against a limit of 184 | A shard adds only its part of the unused tasks (8401d250) | At most 197 tasks in the samples of runs 12 and 13 |
+| Rebalancing concentrated the corpus | See below | Moves take any segment that is three quarters live (1c7168f4) | Not measured: no cluster was aged with it |
+| Hedged reads sustained an overload | See below | They need a token for their first 6 s (a4bc38e0) | The median drive went from 70% to 59% busy, and from 362 to about 315 kB/s of reads. Six client machines changed too |
+
+**Write amplification.** The churn's mounts write 2.5 files a second to each shard, so 6.5 of its 7.8 MB/s are staged and then converted. That adds 0.8 to the figure of `bench churn`.
+Victims were 56% to 83% live. The first guess was that the cleaner copied short-lived checkpoints: they were 4% of the victims' bytes in the one sample, early in a run.
+
+### Hot drives
+
+The tenth of the drives that were over 90% busy were the three staging drives of each node. The first guess, their staged writes, explains only part: they also served 1.6 times the reads.
+They held 1.41 times the mean share of the corpus, and the busiest drive 2.5 times. During the fill, 14,000 zones of staging waited for conversion on them. Rebalancing then refilled them with 10.7 GB of the segments with the most live bytes, which are the corpus.
+A new drive in a deployment would get the same selection. On the second cluster, staging drives served 1.05 times the reads of the others.
+
+| Tried | Result |
+|---|---|
+| Staging leaves a drive that is 60% or 70% busy with reads and writes together | No change on the first cluster. On the second, about 90 instead of 120 of the 240 were over 90% busy, in half a minute. Not kept |
+| Other columns avoid drives that are 77% busy | Those drives collected up to 25 empty zones, and half of all drives had at most one, which a burst needs. Not kept |
+
+Readers cannot avoid a hot drive by reading parity. The benchmark writes its corpus with full buffers, so a file of 16 stripes had 99 extents, and nearly none was a whole stripe.
+
+### Hedges
+
+With 1,424 mounts of one reader each, the drives read 670 MB/s for 390 MB/s of readers. On 32 traced mounts, decodes added 39% to 53%, and two thirds of them began after their read's deadline. Those mounts were new, so up to half of these used their initial tokens.
+Such a mount has samples of few drives, so all others seem punctual, and any read that is 1.5 s late was hedged. The limit of four hedges applies to each mount.
+
+## Runs of `standard`
+
+Every read and every checkpoint was verified. **No run with 1,504 active mounts is valid.**
+
+| Run | Cluster, code | Active mounts | Checkpoints, in seconds | Writable segments, of 685 |
+|---|---|---|---|---|
+| 1 | First, a4d64519 | 112 | 0.89 | 403 |
+| 2 | The same, with one copy for each node, and four from the sixth on | 1,504 | 2.42, 1.28, 0.88, 0.87, 0.94, 4.36, 0.98, 8.22, 3.24, 5.34, 1.56, 1.41, 1.11; then stopped | 118 to 486 |
+| 3 | The same, with four copies | 1,504 | 1.21, 1.88, 22.2, 12.5, 5.55, 4.31 | 59 to 628 |
+| 11 | Second, as it was aged | 112 | 1.71 | 426 |
+| 12 | Second, nearly 3b9c0b53 | 1,504 | 4.92, 7.57, 4.71, 4.23, 3.69, 17.8; then stopped | 76 to 406 |
+| **13** | Second, 3b9c0b53 with a4bc38e0 | 1,504 | 12.5, 9.81, 6.28, 11.3, 0.88, 0.88, 6.54, 8.54, 9.99, 1.25, 1.03, 0.96, 4.63, 1.38, 4.16, 0.95, 1.04, 1.07, 10.4, 1.39 | 14 to 484 |
+
+**Run 13 misses T1.** No slowest rank waited for space.
+
+| Its checkpoints | Slowest rank |
+|---|---|
+| Ten of 4.2 to 12.5 s | Round trips, for nearly all of the time. Its host lost 39% to 74% of its CPU demand, and six were on one machine. That those hosts' tunnels dropped packets is a guess |
+| Ten of 0.88 to 1.39 s | `create` 0.09 to 0.24 s, `fsync` 0.60 to 1.12 s, nearly all of it on the drives, and `rename` 0.02 to 0.51 s. Their hosts lost 20% to 60%, so steal alone does not separate the two groups |
+
+Before creates left the kernel's lock, they took 0.3 to 0.5 s of such a checkpoint. The total did not fall, because the drives end no sooner. The roofline is 0.41 s.
+
+Readers got 99.6% overall, with a p99 of 2.2 s. Their first three periods of 10 s had 50%, 73% and 89%, and the other 76 at least 92%. At the start, every mount requests a full window as urgent.
+Verification was slow, so the intervals averaged 40 s.
+
+**The cleaner still misses its target.** It copied 27 to 65 MB/s, and the writable segments fell throughout. At the end, 473 survivor segments were open and a third written, so their tails took about 320 segments, which is half of the target.
+Urgency doubles the tasks and thus their destinations. Not tried: fewer generations while space is scarce, copies without a barrier after each window, and the cleaner before prefetches that are not due.
+
+## Job starts with 1,504 mounts
+
+The code was that of run 13, without other load. Each figure is one run, and all miss their targets.
+
+| Target | Slowest mount |
+|---|---|
+| T15, 234 MB in 1.5 s | 4.0 s. The hosts' medians were 0.4 to 3.5 s. One host started 5 s after the others |
+| T15, 16 GB in 30 s | 60 s. Twelve hosts had ended after 43 s |
+| T14, a sealed environment in 6 s | No host had ended after 75 s. Its files are not scaled, and 94 imports from a local disk already take 8 to 20 s |

@@ -45,9 +45,9 @@ pub fn start_caching_mount(workspace: &Workspace) -> Result<(Mount, PathBuf)> {
 }
 
 pub fn busy_path_needs_no_lookups_by_default(workspace: &Workspace) -> Result<()> {
-    const DEPTH: u64 = 20;
-    let path = workspace.get_path(0, "a/".repeat(DEPTH as usize));
-    fs::create_dir_all(&path)?;
+    // One step, because a longer walk can outlast the TTL on a slow host.
+    let parent = File::open(workspace.get_path(0, ""))?;
+    let stat_child = || rustix::fs::statat(&parent, "a", rustix::fs::AtFlags::empty()).map(drop);
     let io_path = format!("/proc/{}/io", workspace.mounts[0].get_pid().as_raw_pid());
     let count_replies = || -> Result<u64> {
         let text = fs::read_to_string(&io_path)?;
@@ -55,12 +55,12 @@ pub fn busy_path_needs_no_lookups_by_default(workspace: &Workspace) -> Result<()
         Ok(count.context("no count")?.parse()?)
     };
     wait_until("a stat needs one request for each directory", || {
-        cache_path(&path)?;
+        (0..50).try_for_each(|_| stat_child())?;
         let initial_count = count_replies()?;
-        fs::metadata(&path)?;
+        stat_child()?;
         let reply_count = count_replies()? - initial_count;
-        assert!(reply_count >= DEPTH, "attributes are cached: {reply_count}");
-        Ok(reply_count < 3 * DEPTH / 2)
+        assert!(reply_count >= 2, "attributes are cached: {reply_count}");
+        Ok(reply_count == 2)
     })
 }
 

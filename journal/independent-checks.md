@@ -25,7 +25,7 @@ A call may fail only on a mount whose worker died, or that was away for over 30 
 | [K483](bugs/K483-joined-extents-drop-unrelated-write.md) | A mount that had been cut off lost a write without a conflict, with an error | Reading, after K480 |
 | K484 | `import --incremental` keeps an attribute that was removed from a directory | The repetition of the export check |
 
-K484 is open. The manual of `import` says that an existing directory keeps further attributes, but a restore of a backup should not. The other four are fixed. Three of them need a shared mapping, and two need the cleaner to run between two calls, which no short test had awaited.
+K484 was fixed later: a directory of an incremental archive now loses the attributes that it lacks. The manual of `import` says that an existing directory keeps further attributes, but a restore of a backup should not. Three of the other four need a shared mapping, and two need the cleaner to run between two calls, which no short test had awaited.
 
 ## Long runs
 

@@ -15,7 +15,7 @@ use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use crate::entry::EntryAttributes;
 use crate::names::{describe_inode, describe_temporary, remove_temporary, rename_temporary};
 use crate::path_order::PathOrder;
-use crate::removals::{KeptNames, remove_other_entries};
+use crate::removals::{KeptNames, remove_other_entries, remove_other_xattrs};
 use crate::writer::set_attributes;
 
 /// The mode of a directory that the source has not described yet. The sticky bit has no effect on
@@ -181,6 +181,7 @@ impl Directories {
             ..attributes.clone()
         };
         let (client, owned_path) = (self.client.clone(), path.to_owned());
+        let kept_xattrs = attributes.xattrs.clone();
         let inode = spawn_request(async move {
             predecessor.await;
             futures::future::join_all(previous_request).await;
@@ -197,6 +198,7 @@ impl Directories {
             remove_temporary(&client, &entry).await?;
             if let Some(kept_names) = kept_names {
                 remove_other_entries(client.clone(), inode, kept_names).await?;
+                remove_other_xattrs(&client, inode, &kept_xattrs).await?;
             }
             update_directory(&client, inode, Some(&initial_attributes)).await?;
             Ok(inode)

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use shinglefs_client::Client;
 use shinglefs_protocol::file::{DirectoryEntry, FileKind, RemoveEntry};
+use shinglefs_protocol::file::{SetXattr, XattrPrecondition, is_xattr_supported};
 use shinglefs_protocol::{InodeId, Result};
 
 const CONCURRENT_REMOVAL_COUNT: usize = 64;
@@ -77,4 +78,25 @@ pub(crate) fn remove_other_entries(
         Ok(())
     };
     removal.boxed()
+}
+
+/// Removes the extended attributes of `directory` whose names are not in `kept_xattrs`.
+pub(crate) async fn remove_other_xattrs(
+    client: &Client,
+    directory: InodeId,
+    kept_xattrs: &[(Bytes, Bytes)],
+) -> shinglefs_protocol::Result<()> {
+    for (name, _) in client.get_xattrs(directory).await? {
+        if is_xattr_supported(&name) && kept_xattrs.iter().all(|(kept_name, _)| *kept_name != name)
+        {
+            let request = SetXattr {
+                inode: directory,
+                name,
+                value: None,
+                precondition: XattrPrecondition::None,
+            };
+            client.set_xattr(request).await?;
+        }
+    }
+    Ok(())
 }

@@ -1,6 +1,5 @@
-# Expected violation: ^the restored directory has \['user.tag'\]$
 # Bug: K484
-"""An incremental import keeps an extended attribute that was removed from a directory."""
+"""An incremental import removes an extended attribute that was removed from a directory."""
 
 import os
 

@@ -21,11 +21,18 @@ The first guess was the tail of a survivor segment, which credit counted althoug
 The last resort divides the rebuilds' zones among the shards that wait, and accepts any width from 1+2 on. Such a segment still survives two failures, and the cleaner's own reserve can copy it after a deletion.
 Seeds 0 to 23 then ran with 4, 6 and 8 shards in turn, and all passed but seed 17, with 8 shards.
 
+That was not enough: after unrelated changes, seed 7 failed with 6 shards. Five shards waited for one segment, and the unwritten tails, 8% of that capacity, exceeded the margin of 5%. So the credit changed too:
+
+- The margin is at least one segment for each shard.
+- Within it, a shard's own share is a whole number of segments. Any credit of another shard claims a whole one, and so does a waiting write of a lower shard.
+- While another shard waits, a shard without a segment of its own recalls its unused credit. Otherwise an idle mount would block the last segment, and the cluster would never count as exhausted.
+
+Ten pairs of seeds with 4 and 6 shards then passed. The three rules were not measured separately, and their cost to writers within the margin was not measured.
+
 ## What remains
 
-In seed 17, twelve zones could not give every waiting shard enough. That takes more waiting shards than about a third of the rebuilds' zones; the reference deployment has thousands of those.
+Reports are up to a second old, and padding is not predicted, so credit stays an estimate. The last resort has zones for about a third as many shards as the rebuilds have zones.
 
 | Not built | Reason |
 |---|---|
-| Round the other shards' credit up to whole segments | A mount's spare credit against its shard's own tail would then block the last segment without being recalled, and the cluster would never count as exhausted |
 | Grant the last credit only against the shard's open segments | Those are sealed by age and by faults while the credit lasts, so it needs the same last resort |

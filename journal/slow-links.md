@@ -69,3 +69,8 @@ With two faults in each of 72 checkpoints, all 18 kinds on all four targets (`--
 and its successor then cut off from the mounts. That took 1.56 s, for an election and a search for a relay in succession, and is not changed (K430).
 
 The other estimators of a peer's delay were not merged: those of drives and of relays measure other paths, and no measured fault needed it.
+
+## A lost handshake
+
+The short retransmission timeout shortened the wait before a relay from 800 to 80 ms, while a lost SYN still costs 1 s. With 15% loss, 14 of 38 new connections then got a false relay, and 15 calls failed.
+A caller whose pings show losses now waits that second too, for a target to which it has no connection yet. No call fails in that test.

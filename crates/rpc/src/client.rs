@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -275,6 +275,10 @@ impl Channel {
         self.calls.version_policy.get_max_version()
     }
 
+    pub fn is_connected(&self) -> bool {
+        self.calls.is_connected.load(Ordering::Relaxed)
+    }
+
     pub async fn exchange_frames(
         &self,
         mut frame: Frame,
@@ -305,6 +309,7 @@ impl Channel {
 struct CallTable {
     state: Mutex<CallState>,
     send_loop: AtomicWaker,
+    is_connected: AtomicBool,
     received_bytes: AtomicU64,
     /// When payloads last kept the connection busy, in either direction.
     progress_time: Mutex<Option<Instant>>,
@@ -522,6 +527,7 @@ async fn run_connection(
     )
     .await
     .map_err(|_| io::Error::other(format!("no connection within {CONNECT_TIMEOUT:?}")))??;
+    calls.is_connected.store(true, Ordering::Relaxed);
     let link = connection.link.clone();
     connection
         .run(|reader, writer| {

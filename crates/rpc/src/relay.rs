@@ -29,6 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::client::{Channel, Reply};
 use crate::frame::{Frame, FrameKind};
 use crate::ping::Ping;
+use crate::socket::{HANDSHAKE_TIMEOUT, MIN_RETRANSMISSION_TIMEOUT};
 use crate::{Router, RpcClient};
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
@@ -166,32 +167,39 @@ impl RelayFinder {
         let start_time = Instant::now();
         for attempt in 0..SEARCH_ATTEMPT_COUNT {
             sleep(RELAYED_PING_DELAY.max(PING_INTERVAL * attempt)).await;
-            self.wait_for_own_delay(start_time).await;
+            self.wait_for_own_delay(target, start_time).await;
             let permit = self.search_permits.acquire().await;
             let relay = (self.find_relay(target, self.choose_candidates(target))).await;
             drop(permit);
             if relay.is_some() {
                 sleep(MAX_DIRECT_PING_LAG).await;
-                self.wait_for_own_delay(start_time).await;
+                self.wait_for_own_delay(target, start_time).await;
                 return relay;
             }
         }
         None
     }
 
-    /// Returns the delay that a working path can have, judging by the recent pings of all targets.
-    fn estimate_own_delay(&self) -> Duration {
+    /// Returns the delay that a working path to `target` can have, judging by the recent pings of all targets.
+    fn estimate_own_delay(&self, target: &Address) -> Duration {
         let mut delays = self.direct_delays.lock();
         delays.retain(|_, (_, time)| time.elapsed() < DELAY_RETENTION);
         let mut delays = Vec::from_iter(delays.values().map(|(delay, _)| *delay));
         delays.sort_unstable();
-        let delay = delays.into_iter().nth_back(MAX_FAULTY_TARGET_COUNT);
-        DIRECT_PING_TIMEOUT.min(OWN_DELAY_FACTOR * delay.unwrap_or_default())
+        let delay = (delays.into_iter().nth_back(MAX_FAULTY_TARGET_COUNT)).unwrap_or_default();
+        // A link that loses packets also loses those of a handshake, which are sent again much later.
+        let may_repeat_handshake = delay >= MIN_RETRANSMISSION_TIMEOUT
+            && !self
+                .rpc
+                .get_channel(target, Ping::TRAFFIC_CLASS)
+                .is_connected();
+        DIRECT_PING_TIMEOUT
+            .min(OWN_DELAY_FACTOR * delay + HANDSHAKE_TIMEOUT * may_repeat_handshake.into())
     }
 
-    async fn wait_for_own_delay(&self, start_time: Instant) {
-        while start_time.elapsed() < self.estimate_own_delay() {
-            sleep_until(start_time + self.estimate_own_delay()).await;
+    async fn wait_for_own_delay(&self, target: &Address, start_time: Instant) {
+        while start_time.elapsed() < self.estimate_own_delay(target) {
+            sleep_until(start_time + self.estimate_own_delay(target)).await;
         }
     }
 

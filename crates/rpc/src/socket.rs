@@ -10,6 +10,8 @@ use tokio::net::TcpStream;
 /// serial. See `journal/slow-links.md`. The kernel adds the round trip, and delays its acknowledgements
 /// by less than this.
 pub(crate) const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(10);
+/// TCP's first timeout for a packet of its handshake, which the option does not change.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 /// `TCP_RTO_MIN_US` of Linux 6.15.
 const RETRANSMISSION_OPTION: libc::c_int = 45;
 

@@ -23,13 +23,11 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use self::pipe::{MemoryStream, Pipe};
-use crate::socket::MIN_RETRANSMISSION_TIMEOUT;
+use crate::socket::{HANDSHAKE_TIMEOUT, MIN_RETRANSMISSION_TIMEOUT};
 use crate::{CertificateSerial, Connection, Handshake, Listener, Network, Peer};
 
 /// Connecting takes at least this long, so that a retry loop lets paused time advance.
 const CONNECT_DELAY: Duration = Duration::from_millis(1);
-/// TCP's first timeout for a packet of its handshake.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
 const PACKET_BYTES: usize = 9000;
 const LISTEN_BACKLOG: usize = 4096;

@@ -74,3 +74,11 @@ The other estimators of a peer's delay were not merged: those of drives and of r
 
 The short retransmission timeout shortened the wait before a relay from 800 to 80 ms, while a lost SYN still costs 1 s. With 15% loss, 14 of 38 new connections then got a false relay, and 15 calls failed.
 A caller whose pings show losses now waits that second too, for a target to which it has no connection yet. No call fails in that test.
+
+## Real processes
+
+An empty `model-small` without readers, in a development build on a loaded host, gave the shard's leader and one other node a fault of a link or a dead drive in each of 16 checkpoints. They took 0.66 to 0.92 s, and every byte verified.
+Only the nine whose leader's fault began before the barrier are evidence. The others probably got it after their end, because the command that injects it took 0.1 to 0.2 s even without a checkpoint.
+That run also reported `timing off on 1 drives`, probably for a dead one, which was not examined.
+
+The run of 200 checkpoints on an aged `model-small` has not been made. Its one attempt aged the cluster with `--checkpoints 1`, and the runs with `--checkpoints 34` refused that layout of files, probably because retention needs more space.

@@ -111,7 +111,8 @@ impl ShardLeader {
             column,
             block_count,
             destination,
-            is_decoded: false,
+            // Wrong parity passes its CRC.
+            is_decoded: column >= layout.data_column_count(),
             class: IoClass::Clean,
         };
         let loss = (self.call_drive(destination.drive, &request, COPY_TIMEOUT)).await?;

@@ -16,7 +16,8 @@ def check_cluster(cluster):
     mount, descriptors, violations = start_isolated_mount(cluster), {}, []
     os.mkdir(directory := f"{mount}/run")
     for name, flags in FLAGS.items():
-        write_file(f"{directory}/{name}", b"old")
+        # On the same mount, its asynchronous release could commit the writes below.
+        write_file(f"{cluster.mounts[0]}/run/{name}", b"old")
         descriptors[name] = os.open(f"{directory}/{name}", flags)
     with drop_writes(cluster, mount, "container"):
         for descriptor in descriptors.values():

@@ -16,7 +16,8 @@ from harness.scenario import IS_CONTROL, run_scenario
 def check_cluster(cluster):
     os.mkdir(directory := f"{cluster.mounts[0]}/tree")
     for name in ("first", "second", "other"):
-        write_file(f"{directory}/{name}", b"")
+        # On the same mount, its asynchronous release could commit the writes below.
+        write_file(f"{cluster.mounts[1]}/tree/{name}", b"")
 
     def open_reader(name):
         return os.open(f"{directory}/{'other' if IS_CONTROL else name}", os.O_RDONLY)

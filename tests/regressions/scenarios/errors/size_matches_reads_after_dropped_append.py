@@ -21,8 +21,9 @@ MAPPING_READER = "import mmap; mmap.mmap(0, 0, prot=mmap.PROT_READ).read()"
 
 def check_cluster(cluster):
     mount, problems = start_isolated_mount(cluster), []
-    write_file(path := f"{mount}/log", CONTENT)
-    writer = os.open(path, os.O_WRONLY | os.O_APPEND)
+    # On the same mount, its asynchronous release could commit the writes below.
+    write_file(f"{cluster.mounts[0]}/log", CONTENT)
+    writer = os.open(path := f"{mount}/log", os.O_WRONLY | os.O_APPEND)
     with drop_writes(cluster, mount, "container"):
         os.write(writer, b"b" * 500_000)
     assert get_outcome(os.fsync, writer) == "EIO"

@@ -95,3 +95,8 @@ The following are development builds of 7756ee70 or its predecessors, on a host 
 - After a crash, stores since the last write-back are dropped although the kernel still has them. A recorded page version would commit them if no other mount has changed the file.
 - Before Linux 6.9 an upgrade would need the worker to stop reading its device, which `fuser` does not offer. A killed worker can also leak the handle of an unanswered open there.
 - After a crash, a handle's own changes count as another mount's. So an unknown caller's `ftruncate` through an `O_DIRECT` descriptor can fail once with `ESTALE`.
+
+## An open failure (K443)
+
+In one CI run of 8f5a3cba, `files_match_byte_model_under_worker_kills` failed. After a kill, a process had closed all its descriptors and reopened the file. It read a mapping, wrote at the end with `O_DIRECT`,
+extended the file with `fallocate`, and its sync then failed with `ESTALE`. An earlier CI run and 30 further runs passed. The cause is unknown; the guess is the rule for the last page's zeros, with state from the takeover.

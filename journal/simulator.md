@@ -211,3 +211,13 @@ slow drives, pauses or partitions, either throughout or with a period of 0.1 to 
 `crates/sim/tests/simulator/fence_model.rs` explores all states of one segment with two columns, two blocks and three epochs, with late and repeated
 requests and deposed leaders. It also confirms that it finds a violation without the drive's epoch check, without the comparison of the columns'
 lengths, and with commits to a sealed segment. It is a model, not the production code.
+
+## Seeds 10200000 to about 10200630
+
+They ran on a build just before 8f5a3cba, and the run was then stopped. Five failed.
+
+| Seeds | Violation | State |
+|---|---|---|
+| 10200006 | A resumed segment copied parity with a flipped bit under a valid CRC (I2) | Fixed: that column is computed. The seed passes, and has no directed test |
+| 10200095, 10200313, 10200449 | One zone is never freed. In the first two, a node rereads two unreadable blocks every 5 s, by their size and interval those of its commit marks | Open, K416 |
+| 10200465 | After 37 s of silence, a locked writer gets `WriteConflict`, where the model permits only an expired session | Open. The model may be too narrow; that is not established |

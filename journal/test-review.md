@@ -178,3 +178,8 @@ The same reviewer read these later changes.
 | d145a21c: niced processes count as idle | It changes no verdict |
 | 17fb6903: the audit accepts `the cluster is full` above 85% | Sound: waiting or refused writes still fail |
 | 17fb6903: the ballast shrinks beside a large reserve | Too loose as committed: the reserve is the cluster's own figure and had no upper limit, so a fault that inflates it would excuse itself. The seeds needed 17%, and a limit of 20% was proposed; ba2c57fd does not have it |
+
+## Dropped writes that committed early
+
+Three scenarios of `errors/` created a file, reopened it and wrote to it, and then paused the mount. In 6 of 24 runs the write had committed within 20 ms, under its lock and so correctly.
+With the file created on another mount, 24 of 24 runs kept it buffered. The assertions are unchanged.

@@ -28,7 +28,7 @@ Each copy logged its waits. A file on each node changed single parameters while 
 | Cause | Evidence | Change | Gain by itself |
 |---|---|---|---|
 | One copy took its node's whole `cleaner_memory` | A task waited 10 to 26 s for memory, and then copied for 8 to 11 s. `model-small` has a quarter of the drives on each node, so it never met the limit | One copy for every five drives of a node (8401d250) | From 15 to 21 MB/s to 47 to 52 MB/s. That minute also had load-aware destinations |
-| All shards started every unused task | When space became scarce, each shard saw its own urgent victims beside the others' old scores. 1,396 tasks started in one second, against a limit of 184 | A shard adds only its part of the unused tasks (8401d250) | At most 197 tasks in the samples of runs 12 and 13 |
+| All shards started every unused task | When space became scarce, each shard saw its own urgent victims beside the others' old scores. 1,396 tasks started in one second, against a limit of 184 | A shard adds only its part of the unused tasks (8401d250) | About 200 tasks at most in the samples that were read, and 248 once beside a partitioned leader |
 | Rebalancing concentrated the corpus | See below | Moves take any segment that is three quarters live (1c7168f4) | Not measured: no cluster was aged with it |
 | Hedged reads sustained an overload | See below | They need a token for their first 6 s (a4bc38e0) | The median drive went from 70% to 59% busy, and from 362 to about 315 kB/s of reads. Six client machines changed too |
 
@@ -52,6 +52,7 @@ Readers cannot avoid a hot drive by reading parity. The benchmark writes its cor
 
 With 1,424 mounts of one reader each, the drives read 670 MB/s for 390 MB/s of readers. On 32 traced mounts, decodes added 39% to 53%, and two thirds of them began after their read's deadline. Those mounts were new, so up to half of these used their initial tokens.
 Such a mount has samples of few drives, so all others seem punctual, and any read that is 1.5 s late was hedged. The limit of four hedges applies to each mount.
+`queue_of_a_healthy_drive_causes_few_decodes` has not run without the change.
 
 ## Runs of `standard`
 
@@ -80,6 +81,40 @@ Verification was slow, so the intervals averaged 40 s.
 
 **The cleaner still misses its target.** It copied 27 to 65 MB/s, and the writable segments fell throughout. At the end, 473 survivor segments were open and a third written, so their tails took about 320 segments, which is half of the target.
 Urgency doubles the tasks and thus their destinations. Not tried: fewer generations while space is scarce, copies without a barrier after each window, and the cleaner before prefetches that are not due.
+
+## With faults
+
+Run 14 had the code of run 13, and 208 active mounts of the 1,504. Every second checkpoint had two faults of links or drives, from seed 1; no process was killed or paused. **It is valid, and misses T2.**
+Readers got 100% overall and 94% in the worst 10 s, with a p99 of 0.32 s. The writable segments fell to 4.
+
+| Checkpoints | Seconds |
+|---|---|
+| With faults | 0.84, 0.99, 0.85, 1.89, **4.86**, 1.18, **5.94**, **5.47**, 1.90, **5.32** |
+| Without | 0.82, 0.83, 1.00, 0.86, 2.27, 0.91, 1.56, 2.91, 2.16, 3.42 |
+
+From the 13th on, and in the 10th, the slowest rank was on one machine that lost 65% to 71% of its CPU demand, and it mostly waited for round trips. So the run does not separate the faults from that machine.
+In the 8th, the leader's metadata drive died, and the renames took 1.06 s. The commands of late faults returned only after 0.9 to 4.0 s, so some may have missed their checkpoint.
+
+## Shapes
+
+Run 15 had 128 reader mounts and two checkpoints of each shape. Only `directory` met the readers' guard, and all miss their targets. In 12 of the 14, the slowest rank's host lost 44% to 73%.
+
+| Shape | Seconds |
+|---|---|
+| `standard` | 1.30, 7.21 |
+| `directory` | 3.93, 4.30 |
+| `wide` | 2.76, 2.91 |
+| `narrow` | 1.78, 1.76 |
+| `shared-file` | 1.53, 1.89 |
+| `many-files` | 11.6, 24.0 |
+| `jobs` | 23.7, of which 18.8 waited for space; 10.5 |
+
+**`all-hosts` at 6% of its size had not ended after two minutes**, against 7.8 s, and was stopped. Its first 20 s took about 500 writable segments, although a tenth of that was written. Then it waited for space.
+The map's leader changed twice meanwhile, and one shard's four times. In the 50 minutes from run 13 on, leaders handed over 58 times as unfit, at least 47 of them without an injected fault.
+That each change strands the burst's open segments is a guess.
+
+Not run: T16, the other shapes of T17, `large`, restores, and 64 zones. **No run had the final verification**: run 15's check of its retained checkpoints failed because run 16 was started too early and deleted them.
+`fsck` was stopped after 130 s. The nodes' and mounts' logs of runs 13 to 16 have one error, from an injected fault.
 
 ## Job starts with 1,504 mounts
 

@@ -43,8 +43,10 @@ impl Conditions {
         list_segment_nodes: impl Fn(SegmentId) -> BTreeSet<usize>,
     ) -> (&'static str, bool) {
         match error {
-            // An unlinked file ends with the session that held it open.
-            Error::SessionExpired { .. } | Error::File(FileError::StaleInode) => (
+            // An unlinked file ends with the session that held it open, and so do the leases and locks
+            // that keep other hosts from changing the bytes of its buffered writes.
+            Error::SessionExpired { .. }
+            | Error::File(FileError::StaleInode | FileError::WriteConflict) => (
                 "application error: session expired",
                 self.may_have_expired(host_index, start_ms),
             ),
@@ -146,6 +148,9 @@ mod tests {
             (1, 99, FileError::StaleInode.into(), true),
             (1, 100, FileError::StaleInode.into(), false),
             (2, 99, FileError::StaleInode.into(), false),
+            (1, 99, FileError::WriteConflict.into(), true),
+            (1, 100, FileError::WriteConflict.into(), false),
+            (2, 99, FileError::WriteConflict.into(), false),
             (1, 199, create_read_error(0), true),
             (1, 200, create_read_error(0), false),
             (1, 199, create_read_error(1), false),

@@ -95,6 +95,18 @@ Any protocol needs that fourth durable write before the acknowledgement: three w
 
 A linearizable read no longer waits until the committed entries are applied. It would have waited for the fourth voter, and nothing is acknowledged before it is applied.
 
+### Unreadable marks
+
+A medium error in a zone of marks failed the load of that drive, which was repeated every 5 s for ever (K416). The zone was never freed, the drive took no further marks, and two such drives kept their node's evidence partial after every restart.
+
+| Option | Assessment |
+|---|---|
+| Reset the zone at once | The next restart finds no mark and no error, and so reports complete evidence. With that variant, two old metadata drives elect a leader that lacks an acknowledged change, in `two_old_drives_with_unreadable_marks_wait_across_restarts` |
+| Store a record of the loss | It needs the same rule for its removal, and a new stored type |
+| **Keep the zone until every replica of the node has caught up** | The unreadable zone is itself that record. Afterwards the node is in the state of one whose data drive was replaced |
+
+The drive takes new marks in other zones meanwhile, and counts as not read until the process ends.
+
 ### Model check
 
 `rejoin/power_cut_model.rs` runs the production state machine and the confirmation rule, with every assignment of up to three faults of seven kinds to five voters, at every point of one entry's replication.

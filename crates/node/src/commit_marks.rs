@@ -4,6 +4,8 @@
 //! - A mark counts as stored once either drive has it, or if no drive has a zone for it or works.
 //!   A drive that is only slow or hung is awaited.
 //! - The marks in memory are complete if at most one drive, and not the only one, was not read.
+//! - A drive with an unreadable zone of marks counts as not read. That zone is the only record of the
+//!   loss, so it stays until every replica of the node has caught up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +15,7 @@ use parking_lot::Mutex;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::{DriveId, Error, codec};
 use shinglefs_replication::{CommitMarks, Mark, MarkCoverage, ReplicaHost};
-use shinglefs_storage::{DriveService, MarkZones, StorageService};
+use shinglefs_storage::{DriveService, LoadedMarks, MarkZones, StorageService};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -27,15 +29,24 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a zone is kept without an append, once no mark is needed.
 const ZONE_RETENTION: Duration = Duration::from_secs(3);
 
+#[derive(Clone, Copy, Default, PartialEq)]
+enum LoadState {
+    #[default]
+    Pending,
+    Complete,
+    Partial,
+}
+
 #[derive(Clone, Copy, Default)]
 struct DriveState {
-    is_loaded: bool,
+    load_state: LoadState,
     /// Whether the last attempt found the drive failed or without a zone.
     is_refusing: bool,
 }
 
 struct MarkKeeper {
     marks: Arc<CommitMarks>,
+    host: Arc<ReplicaHost>,
     environment: Environment,
     configured_drive_count: usize,
     load_deadline: Instant,
@@ -54,6 +65,7 @@ pub(crate) async fn keep_commit_marks(
 ) {
     let keeper = Arc::new(MarkKeeper {
         marks,
+        host,
         environment,
         configured_drive_count,
         load_deadline: Instant::now() + LOAD_TIMEOUT,
@@ -78,7 +90,7 @@ pub(crate) async fn keep_commit_marks(
                 });
             }
             keeper.publish_coverage();
-            host.prune_commit_marks();
+            keeper.host.prune_commit_marks();
             sleep(POLL_INTERVAL).await;
         }
     };
@@ -88,11 +100,13 @@ pub(crate) async fn keep_commit_marks(
 impl MarkKeeper {
     fn publish_coverage(&self) {
         let drives = self.drives.lock();
-        let loaded_count = drives.values().filter(|drive| drive.is_loaded).count();
+        let loaded_count = (drives.values())
+            .filter(|drive| drive.load_state == LoadState::Complete)
+            .count();
         let missing_count = self.configured_drive_count.saturating_sub(loaded_count);
         let is_loading = drives
             .values()
-            .any(|drive| !drive.is_loaded && !drive.is_refusing);
+            .any(|drive| drive.load_state == LoadState::Pending && !drive.is_refusing);
         self.marks
             .set_coverage(if is_loading && Instant::now() < self.load_deadline {
                 MarkCoverage::Loading
@@ -131,25 +145,50 @@ impl MarkKeeper {
         self.drives.lock().entry(drive).or_default().is_refusing = is_refusing;
     }
 
-    async fn load_marks(&self, drive: &Arc<DriveService>) -> MarkZones {
+    async fn load_marks(&self, drive: &Arc<DriveService>) -> LoadedMarks {
         loop {
             let result = MarkZones::load(drive.clone()).await;
             self.record_result(drive.id(), &result);
-            if let Ok((zones, payloads)) = result {
-                let blocks = payloads
+            if let Ok(loaded) = result {
+                let blocks = loaded
+                    .payloads
                     .iter()
                     .flat_map(|payload| codec::decode::<Vec<Mark>>(payload));
                 self.marks.merge_marks(blocks.flatten());
-                self.drives.lock().entry(drive.id()).or_default().is_loaded = true;
+                self.drives.lock().entry(drive.id()).or_default().load_state =
+                    match loaded.unreadable_zones.is_empty() {
+                        true => LoadState::Complete,
+                        false => LoadState::Partial,
+                    };
                 self.publish_coverage();
-                return zones;
+                return loaded;
             }
             sleep(5 * POLL_INTERVAL).await;
         }
     }
 
     async fn serve_drive(self: Arc<Self>, drive: Arc<DriveService>) {
-        let mut zones = self.load_marks(&drive).await;
+        let loaded = self.load_marks(&drive).await;
+        tokio::join!(
+            biased;
+            self.store_marks(&drive, loaded.zones),
+            self.reset_unreadable_zones(loaded.unreadable_zones)
+        );
+    }
+
+    async fn reset_unreadable_zones(&self, mut zones: MarkZones) {
+        while !zones.is_empty() {
+            sleep(ZONE_RETENTION).await;
+            let statuses = self.host.list_statuses();
+            if self.host.find_drive_fault().is_none()
+                && statuses.iter().all(|status| !status.is_recovering)
+            {
+                drop(zones.reset_zones().await);
+            }
+        }
+    }
+
+    async fn store_marks(&self, drive: &DriveService, mut zones: MarkZones) {
         let (mut version, mut permit) = (0, None);
         loop {
             let wait_for_marks = async {

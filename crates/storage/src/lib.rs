@@ -31,7 +31,7 @@ pub use cache::ReadCache;
 pub use drive::{DriveConfig, DriveService};
 pub use header::ZoneHeader;
 pub use hot_blocks::register_copy_route;
-pub use mark_zones::{COMMIT_MARK_SEGMENT, MarkZones};
+pub use mark_zones::{COMMIT_MARK_SEGMENT, LoadedMarks, MarkZones};
 pub use service::StorageService;
 pub use state::DriveFindings;
 pub use zones::{ZoneState, ZoneSummary};

@@ -35,14 +35,21 @@ pub struct MarkZones {
     next_block: Option<u32>,
 }
 
+pub struct LoadedMarks {
+    pub zones: MarkZones,
+    /// The payloads of the last blocks of each of `zones`.
+    pub payloads: Vec<Bytes>,
+    /// The zones with a medium error. Appends to `zones` do not reset them.
+    pub unreadable_zones: MarkZones,
+}
+
 impl MarkZones {
-    /// Also returns the payloads of the last blocks of each zone.
-    pub async fn load(drive: Arc<DriveService>) -> Result<(Self, Vec<Bytes>)> {
-        let mut zones = Self {
+    pub async fn load(drive: Arc<DriveService>) -> Result<LoadedMarks> {
+        let [mut zones, mut unreadable_zones] = [drive.clone(), drive].map(|drive| Self {
             drive,
             locations: Vec::new(),
             next_block: None,
-        };
+        });
         let mut payloads = Vec::new();
         for zone in get_well_known_zones(zones.drive.geometry().zone_count).map(ZoneId) {
             let header = zones.drive.load_header_as(zone, IoClass::Read).await?;
@@ -52,11 +59,20 @@ impl MarkZones {
                     zone,
                     allocation: header.allocation,
                 };
-                zones.locations.push(location);
-                payloads.extend(zones.read_tail(location).await?);
+                match zones.read_tail(location).await {
+                    Err(Error::ZoneFailed { .. }) => unreadable_zones.locations.push(location),
+                    result => {
+                        payloads.extend(result?);
+                        zones.locations.push(location);
+                    }
+                }
             }
         }
-        Ok((zones, payloads))
+        Ok(LoadedMarks {
+            zones,
+            payloads,
+            unreadable_zones,
+        })
     }
 
     fn get_block_capacity(&self) -> u32 {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::{ClusterStatus, GroupReport, Health};
-use shinglefs_protocol::{FileError, GroupId, InodeId, Result, ShardId};
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, FileError, GroupId, InodeId, Result, ShardId, ZoneId};
 use shinglefs_recovery::RecoveryOptions;
 use shinglefs_sim::files::{create_path, describe_inode, read_file, remove_path};
 use shinglefs_sim::{Cluster, ClusterOptions};
@@ -281,15 +281,62 @@ fn three_old_drives_wait_for_a_recovery() {
     verify_files(&mut cluster, &[100, 1000]);
 }
 
+fn count_used_zones(cluster: &mut Cluster) -> u32 {
+    let status = wait_for_status(cluster, |status| status.drives.len() >= 5);
+    let drives = status.drives.iter();
+    drives
+        .map(|drive| drive.zone_count - drive.empty_zone_count)
+        .sum()
+}
+
+/// Makes all blocks after the header unreadable, in the zones that may hold the node's commit marks.
+fn damage_commit_marks(cluster: &Cluster, node: usize) {
+    let geometry = cluster.options.data_geometry;
+    for zone in geometry.zone_count / 2..geometry.zone_count / 2 + 8 {
+        for block in 1..(geometry.zone_size_bytes / BLOCK_SIZE_BYTES as u64) as u32 {
+            cluster.hosts[node].drives[1].damage_written_block(ZoneId(zone), block, None);
+        }
+    }
+}
+
+#[test]
+fn two_old_drives_with_unreadable_marks_wait_across_restarts() {
+    let mut cluster = create_stopped_cluster(7, &[0, 1], 1);
+    (0..2).for_each(|node| damage_commit_marks(&cluster, node));
+    let nodes = [0, 1, 3, 4];
+    for _ in 0..2 {
+        nodes.iter().for_each(|&node| cluster.start_node(node));
+        assert_shard_has_no_leader(&mut cluster, &nodes);
+        nodes.iter().for_each(|&node| cluster.cut_power(node));
+    }
+    (0..5).for_each(|node| cluster.start_node(node));
+    verify_files(&mut cluster, &[100, 200]);
+}
+
+#[test]
+fn unreadable_zone_of_commit_marks_is_freed_after_the_node_has_caught_up() {
+    let options = ClusterOptions {
+        node_count: 5,
+        shard_count: 1,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start(8, options);
+    cluster.run_for(Duration::from_secs(30));
+    let initial_count = count_used_zones(&mut cluster);
+    (3..5).for_each(|node| cluster.kill_process(node));
+    create_symlink(&mut cluster, 0).unwrap();
+    cluster.kill_process(0);
+    damage_commit_marks(&cluster, 0);
+    [0, 3, 4]
+        .into_iter()
+        .for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(30));
+    assert!(cluster.observer.get_event_count("device command failed") > 0);
+    assert_eq!(count_used_zones(&mut cluster), initial_count);
+}
+
 #[test]
 fn commit_marks_take_zones_only_while_two_voters_lag() {
-    let count_used_zones = |cluster: &mut Cluster| {
-        let status = wait_for_status(cluster, |status| status.drives.len() >= 5);
-        let drives = status.drives.iter();
-        drives
-            .map(|drive| drive.zone_count - drive.empty_zone_count)
-            .sum::<u32>()
-    };
     let options = ClusterOptions {
         node_count: 5,
         shard_count: 1,

@@ -7,6 +7,7 @@ use shinglefs_protocol::segment::{Segment, SegmentState, Stream};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::files::{generate_content, write_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
+use shinglefs_zone::Fault;
 
 use crate::fixture::{
     STRIPE_BYTES, find_drive, get_log_level, get_path, get_seed, list_column_nodes,
@@ -99,4 +100,25 @@ fn segment_is_sealed_and_repaired_if_its_drive_returns_with_old_contents() {
     );
     assert!(cluster.observer.get_event_count("ReportDamagedColumn") > 0);
     verify_files(&mut cluster, &list_lengths(0..4));
+}
+
+#[test]
+fn wrong_parity_is_repaired_when_its_segment_is_resumed() {
+    let mut cluster = start_cluster(0);
+    write_files(&mut cluster, &list_lengths(0..2));
+    let old = list_bulk_segments(&mut cluster).remove(0).layout;
+    let nodes = list_column_nodes(&mut cluster);
+    for column in 8..10 {
+        let location = old.columns[column];
+        find_drive(&cluster, location).flip_bit_under_crc(location.zone, 2, 77);
+        cluster.kill_process(nodes[column]);
+    }
+    cluster.run_for(Duration::from_secs(3));
+    (nodes[8..].iter()).for_each(|&node| cluster.start_node(node));
+    cluster.run_on_admin(Auditor::wait_until_repaired);
+    assert!(cluster.observer.get_event_count("resumed a segment") > 0);
+    for &location in &old.columns[..2] {
+        find_drive(&cluster, location).inject_fault(Fault::DeadDrive);
+    }
+    verify_files(&mut cluster, &list_lengths(0..2));
 }

@@ -181,7 +181,9 @@ impl Copy<'_> {
         destinations: &mut Destinations,
     ) -> Result<()> {
         if !extents.is_empty() {
-            let written = Destinations::from_pieces(&self.copy_windows(extents).await?);
+            // The pieces keep their segments open until the commit has ended.
+            let pieces = self.copy_windows(extents).await?;
+            let written = Destinations::from_pieces(&pieces);
             (self
                 .worker
                 .commit_moves(self.shard, self.references, &written))

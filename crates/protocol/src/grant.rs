@@ -14,6 +14,9 @@ use crate::{DriveId, Error, LeaseEpoch, SessionId, ShardId, define_queries};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GrantId(pub u64);
 
+/// The reason of an `Error::NoWritableSegment` if the request waits for drives, and not for space.
+pub const BUSY_DRIVES_REASON: &str = "the drives of all open segments are busy";
+
 /// Waits for a stripe of up to `length_bytes`. The writer must append it at once, because the later
 /// stripes of its segment wait for its blocks, and must then report a [`GrantEvent`].
 ///

@@ -6,7 +6,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::grant::{
-    BurstSize, GrantEvent, GrantId, GrantStripe, GrantedStripe, Lag, ReportGrants, ReserveSpace,
+    BUSY_DRIVES_REASON, BurstSize, GrantEvent, GrantId, GrantStripe, GrantedStripe, Lag,
+    ReportGrants, ReserveSpace,
 };
 use shinglefs_protocol::segment::{SegmentLease, Stream};
 use shinglefs_protocol::{DriveId, Error, Result, SessionId, ShardId};
@@ -141,12 +142,13 @@ impl GrantClient {
                 }
                 Err(error) => error,
             };
-            if matches!(error, Error::NoWritableSegment { .. }) {
+            let lacks_space = matches!(&error, Error::NoWritableSegment { reason } if reason != BUSY_DRIVES_REASON);
+            if lacks_space {
                 wait.set_cause(WaitCause::Space);
             }
             match &error {
                 _ if is_abandoned() => break error,
-                Error::NoWritableSegment { .. } if is_logged => {}
+                Error::NoWritableSegment { .. } if is_logged || !lacks_space => {}
                 Error::NoWritableSegment { .. } => {
                     is_logged = true;
                     tracing::warn!(%shard, ?stream, %error, "a write is waiting for a segment");

@@ -68,6 +68,7 @@ A request in progress can need a kernel lock that a waiting one holds. So the fi
 | The same (K481) | With no admitted size, each fill counted as padding, so stored zeros were dropped | That size is recorded too. A query of the kernel's size, or a raise, would wait for the page that the first fill has locked |
 | A write that waits at the gate has had no effect, and has locked its last page (K442) | The kernel has copied a cached write, and locks that page only if it is unreadable. The page kept its stores, which had no base in the successor. The byte model saw one `SIGBUS`; a loop of `pwrite` and stores showed it at once | The drain drops that page too, unless the invalidation blocks. Holding each inode's lock instead would keep writes from being copied, but a waiting truncation already holds it; not built |
 | A worker that has no exit status after 0.5 s was killed | Once, the third crash of a series still resent its request. By reading, a thread that waits for its own lookup delays the status; that run had no logs | The supervisor reads the exit code of the other threads |
+| A successor can count each inherited loss as unreported ([K443](bugs/K443-takeover-reports-loss-again.md)) | An `fsync` failed again after each upgrade or kill | The report is recorded |
 | A held write can be classified when it is executed | From reading: a `stat` can raise the size meanwhile, and the append then looks like an overwrite | Its offset is recorded at its arrival |
 
 From reading: the kernel fails a request that it copies for a thread with a fatal signal. So an upgrade stops the drained worker before it kills it. A thread that waits for its own request never stops,
@@ -95,8 +96,3 @@ The following are development builds of 7756ee70 or its predecessors, on a host 
 - After a crash, stores since the last write-back are dropped although the kernel still has them. A recorded page version would commit them if no other mount has changed the file.
 - Before Linux 6.9 an upgrade would need the worker to stop reading its device, which `fuser` does not offer. A killed worker can also leak the handle of an unanswered open there.
 - After a crash, a handle's own changes count as another mount's. So an unknown caller's `ftruncate` through an `O_DIRECT` descriptor can fail once with `ESTALE`.
-
-## An open failure (K443)
-
-In one CI run of 8f5a3cba, `files_match_byte_model_under_worker_kills` failed. After a kill, a process had closed all its descriptors and reopened the file. It read a mapping, wrote at the end with `O_DIRECT`,
-extended the file with `fallocate`, and its sync then failed with `ESTALE`. An earlier CI run and 30 further runs passed. The cause is unknown; the guess is the rule for the last page's zeros, with state from the takeover.

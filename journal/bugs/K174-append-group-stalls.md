@@ -36,6 +36,15 @@ Range leases added a third, by the source: a recall of `Append` waited for the g
 
 All of these were waits for a commit that in turn waited for the record's next part. The groups and their timeout are gone. Each part commits by itself, under the [`Record` lease](K4-append-is-split.md).
 
+## The last stall
+
+`page_read_does_not_wait_for_record` still failed in one of 27 runs. With its limit lowered from 2.9 to 0.5 s, it showed 49 stalls of 1.0 s in 100 s, so a failure was three in a row.
+In the kernel's stacks, an invalidation slept for the page that the write in progress had locked. The mount [detects that](../last-page.md#the-page-that-a-write-has-locked-k352-k197) by its own thread's `wchan`.
+But it named that thread as it names a caller, and so not at all in the `/proc` of an outer pid namespace. Each such write then waited for the timeout.
+
+The mount now finds its threads through `/proc/thread-self`. That also serves the waits of a change of size, and the handoff of the inode's lock.
+In `coherence/padded_records_do_not_stall`, the fifth fastest of 30 writes on such a mount took 1,002 ms on 3efab005.
+
 ## Tests
 
 The `K174` scenarios, and `appended_records` in the simulator.

@@ -338,6 +338,15 @@ impl File {
         self.access_dropped_writes(|record| record.report_once(ErrorReport::Explicit))
     }
 
+    /// Does the same for an `fsync` whose error a predecessor may have counted as reported without a reply.
+    pub async fn repeat_sync(&self) -> Result<()> {
+        self.sync_data().await?;
+        match self.has_written.load(Ordering::Relaxed) {
+            true => Ok(()),
+            false => self.access_dropped_writes(|record| record.check_file()),
+        }
+    }
+
     /// Records that the stores to `range` are lost, with `error` as the cause.
     pub fn record_dropped_range(&self, range: Range<u64>, error: Error) {
         self.buffer.record_dropped_range(range, error);

@@ -31,6 +31,10 @@ class ViolationError(Exception):
 class CallError(ViolationError):
     """A system call has returned an error."""
 
+    def __init__(self, message, call_name):
+        super().__init__(message)
+        self.call_name = call_name
+
 
 def check_result(result):
     if result == -1:
@@ -162,8 +166,8 @@ class Worker:
             self.process.join(5)
             raise ViolationError(f"{description} ended with {self.process.exitcode}") from None
         if results and isinstance(results[-1], Exception):
-            failed_call = format_call(calls[len(results) - 1])
-            raise CallError(f"{prefix}: {failed_call} failed with {results[-1]!r}")
+            call = calls[len(results) - 1]
+            raise CallError(f"{prefix}: {format_call(call)} failed with {results[-1]!r}", call[0])
         return results
 
     def run_call(self, *call):

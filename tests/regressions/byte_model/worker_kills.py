@@ -1,8 +1,9 @@
 """Runs the model's calls while the workers of the mounts are killed.
 
-A call may then fail, but only on a mount whose worker has been killed since the file was opened. No
-call may hang or return wrong bytes. A failure leaves unknown what the calls since the last `fsync`
-have changed, so each byte must then have a value that it has had since.
+A call may then fail, but only on a mount whose worker has been killed since the file was opened,
+or as the first `fsync` after a loss that only `close` has reported. No call may hang or return
+wrong bytes. A failure leaves unknown what the calls since the last `fsync` have changed, so each
+byte must then have a value that it has had since.
 """
 
 import contextlib
@@ -14,8 +15,15 @@ from random import Random
 
 from byte_model.model import CHANGE_KINDS, FileModel
 from byte_model.runner import WORKERS_PER_MOUNT, parse_arguments
-from byte_model.worker import LOCK_KINDS, MAX_FILE_BYTES, CallError, ViolationError, Worker
-from harness.calls import start_thread
+from byte_model.worker import (
+    CALL_TIMEOUT_SECONDS,
+    LOCK_KINDS,
+    MAX_FILE_BYTES,
+    CallError,
+    ViolationError,
+    Worker,
+)
+from harness.calls import start_thread, wait_until
 from harness.cluster import log
 from harness.files import write_file
 from harness.scenario import run_scenario
@@ -98,19 +106,25 @@ class LockedFile:
         while not self.killer.future.done():
             try:
                 self.take_turn(random, worker)
-            except CallError:
+            except CallError as error:
                 if epochs[index] == open_epoch and open_epoch % 2 == 0:
                     raise
                 self.failure_count += 1
+                wait_until(lambda: epochs[index] % 2 == 0, CALL_TIMEOUT_SECONDS, 0.005)
                 open_epoch = epochs[index]
-                close_all_descriptors(worker)
+                if not close_all_descriptors(worker) and error.call_name != "sync":
+                    with contextlib.suppress(CallError):
+                        worker.run_call("sync")
+                    close_all_descriptors(worker)
         close_all_descriptors(worker)
 
 
 def close_all_descriptors(worker):
-    while True:
+    """Return whether each `close` has succeeded."""
+    for failure_count in itertools.count():
         with contextlib.suppress(CallError):
-            return worker.run_call("close")
+            worker.run_call("close")
+            return failure_count == 0
 
 
 def run_kills(cluster, arguments):

@@ -99,15 +99,19 @@ impl DroppedWrites {
             error,
             ranges,
             appended_bytes: self.has_appends.then_some(self.appended_bytes),
+            is_reported: self.report == ErrorReport::Explicit,
         })
     }
 
-    /// Adds those of a predecessor as one drop, which no call has reported.
+    /// Adds those of a predecessor as one drop.
     pub(super) fn restore_drops(&mut self, drops: RecordedDrops, data_version: u64) {
         self.ranges.extend(drops.ranges);
         self.has_appends = drops.appended_bytes.is_some();
         self.appended_bytes = drops.appended_bytes.unwrap_or(0);
         self.count_drop(drops.error, data_version);
+        if drops.is_reported {
+            self.report = ErrorReport::Explicit;
+        }
     }
 
     /// Records that a later change has replaced or removed the bytes of `range`.

@@ -27,6 +27,9 @@ pub(crate) struct RecordedDrops {
     pub error: Error,
     pub ranges: Vec<Range<u64>>,
     pub appended_bytes: Option<u64>,
+    /// Whether a write or an `fsync` has failed for the latest drop.
+    #[serde(default)]
+    pub is_reported: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -159,6 +162,7 @@ impl InheritedWrites {
         let old = self.0.remove(&inode);
         self.0.entry(inode).or_insert(RecordedDrops {
             drop_count: u64::MAX,
+            is_reported: false,
             error: Error::Unavailable { reason },
             appended_bytes: old.as_ref().and_then(|old| old.appended_bytes),
             ranges: old.map_or_else(Vec::new, |old| old.ranges),

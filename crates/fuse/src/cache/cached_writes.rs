@@ -3,7 +3,6 @@
 //! It unlocks each complete page in between. So the page can be stored to and written back, with newer
 //! bytes than the request has, or be dropped and filled again, with older ones.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -11,25 +10,28 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fuser::RequestId;
 use parking_lot::Mutex;
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
 use shinglefs_client::{ChangeKind, PAGE_BYTES};
 use shinglefs_protocol::range_lease::intersect_ranges;
 
-use crate::cache::pages::round_to_pages;
+use crate::cache::pages::{PageCache, round_to_pages};
 use crate::cache::size::{POLL_INTERVAL, SIZE_CHANGE_TIMEOUT};
 use crate::context::callers::Caller;
+use crate::context::own_threads::OwnThread;
 use crate::convert::RequestResult;
+use crate::kernel::loopback::LoopbackFile;
 use crate::requests::open_file::OpenFile;
 use crate::requests::pending::PendingRequests;
 
-/// Only a request between a write's copy and its arrival matters.
-const MAX_REQUEST_COUNT: usize = 256;
+/// After this many requests without a write, the mount takes the inode's lock to forget them.
+const MAX_REQUEST_COUNT: usize = 1024;
 /// A writer holds the lock of its last page until the reply if that page is incomplete, and so unreadable.
 pub const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A write-back by invalidation can wait for that page too.
 const WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The requests on one file that may have overtaken a cached write.
+/// The requests on one file that may have overtaken a cached write. They are forgotten only under the inode's
+/// lock, because a write that the kernel has copied may not have arrived yet.
 #[derive(Default)]
 pub struct RacingRequests {
     state: Mutex<State>,
@@ -39,71 +41,99 @@ pub struct RacingRequests {
 
 #[derive(Default)]
 struct State {
-    write_backs: VecDeque<(u64, Range<u64>)>,
-    /// Their parts without a refill, which so have the bytes of the write in progress.
-    current_write_backs: VecDeque<(u64, Range<u64>)>,
-    /// The fills that have followed an invalidation, each with `invalidation_count` at that time.
-    refills: VecDeque<(u64, Range<u64>)>,
+    /// The id of each byte's latest write-back. Those of one page do not overlap in time.
+    write_backs: RangeMap<u64, u64>,
+    /// The same for the pages without a refill, which so have the bytes of the write in progress.
+    current_write_backs: RangeMap<u64, u64>,
+    /// The pages whose fill has followed an invalidation, each with `invalidation_count` at that time.
+    refills: RangeMap<u64, u64>,
+    /// The number of write-backs and refills since the maps were cleared.
+    request_count: usize,
+    is_clearing: bool,
     invalidation_count: u64,
     finished_invalidation_count: u64,
     /// The number of invalidations that had finished before the latest write.
     earlier_invalidation_count: u64,
 }
 
-fn add_request(requests: &mut VecDeque<(u64, Range<u64>)>, id: u64, range: Range<u64>) {
-    if requests.len() >= MAX_REQUEST_COUNT {
-        requests.pop_front();
-    }
-    requests.push_back((id, range));
-}
-
 /// Returns the parts of `range` in the `requests` that the kernel has sent after the write `id`.
 fn list_later_ranges(
-    requests: &VecDeque<(u64, Range<u64>)>, id: RequestId, range: &Range<u64>,
+    requests: &RangeMap<u64, u64>, id: RequestId, range: &Range<u64>,
 ) -> Vec<Range<u64>> {
-    (requests.iter().filter(|(other_id, _)| *other_id > id.0))
-        .filter_map(|(_, other)| intersect_ranges(other, range))
+    (requests.overlapping(range))
+        .filter(|(_, other_id)| **other_id > id.0)
+        .filter_map(|(other, _)| intersect_ranges(other, range))
         .collect()
 }
 
 impl State {
     /// Forgets the pages of `range` that were filled before the invalidation `number`.
     fn remove_refills(&mut self, range: &Range<u64>, number: u64) {
-        let page_bytes = rustix::param::page_size() as u64;
-        let end = range.end.checked_next_multiple_of(page_bytes);
-        let rests = [
-            0..range.start - range.start % page_bytes,
-            end.unwrap_or(u64::MAX)..u64::MAX,
-        ];
-        for (count, refill) in std::mem::take(&mut self.refills) {
-            if count >= number {
-                self.refills.push_back((count, refill));
-            } else {
-                let parts = rests
-                    .iter()
-                    .filter_map(|rest| intersect_ranges(rest, &refill));
-                self.refills.extend(parts.map(|part| (count, part)));
-            }
+        let Some(pages) = round_to_pages(range) else {
+            return;
+        };
+        let dropped_ranges = (self.refills.overlapping(&pages))
+            .filter(|(_, count)| **count < number)
+            .filter_map(|(refill, _)| intersect_ranges(refill, &pages));
+        for range in Vec::from_iter(dropped_ranges) {
+            self.refills.remove(range);
+        }
+    }
+}
+
+impl PageCache {
+    /// Call it before the write-back begins in the client.
+    pub fn record_write_back(self: &Arc<Self>, id: RequestId, range: Range<u64>) {
+        self.racing_requests.record_write_back(id, range);
+        self.limit_racing_requests();
+    }
+
+    /// Call it before the fill begins in the client.
+    pub fn record_fill(self: &Arc<Self>, range: Range<u64>) {
+        // The handle of a write is open until its reply.
+        if self.client.is_writable(self.inode) {
+            self.racing_requests.record_fill(range);
+            self.limit_racing_requests();
+        }
+    }
+
+    fn limit_racing_requests(self: &Arc<Self>) {
+        let state = &mut *self.racing_requests.state.lock();
+        if state.request_count >= MAX_REQUEST_COUNT && !state.is_clearing {
+            (state.request_count, state.is_clearing) = (0, true);
+            let cache = self.clone();
+            tokio::spawn(async move {
+                if let Some(file) = LoopbackFile::find(&cache).await
+                    && let Some(_lock) = file.lock_inode().await
+                {
+                    cache.racing_requests.record_reply();
+                }
+                cache.racing_requests.state.lock().is_clearing = false;
+            });
         }
     }
 }
 
 impl RacingRequests {
-    /// Call it before the write-back begins in the client.
-    pub fn record_write_back(&self, id: RequestId, range: Range<u64>) {
-        let state = &mut *self.state.lock();
-        let refills = state.refills.iter().map(|(_, refill)| refill);
-        for gap in RangeSet::from_iter(refills.filter_map(round_to_pages)).gaps(&range) {
-            add_request(&mut state.current_write_backs, id.0, gap);
+    fn record_write_back(&self, id: RequestId, range: Range<u64>) {
+        if range.is_empty() {
+            return;
         }
-        add_request(&mut state.write_backs, id.0, range);
+        let state = &mut *self.state.lock();
+        for gap in state.refills.gaps(&range) {
+            state.current_write_backs.insert(gap, id.0);
+        }
+        state.write_backs.insert(range, id.0);
+        state.request_count += 1;
     }
 
-    /// Call it before the fill begins in the client.
-    pub fn record_fill(&self, range: Range<u64>) {
+    fn record_fill(&self, range: Range<u64>) {
         let state = &mut *self.state.lock();
-        if state.invalidation_count > state.earlier_invalidation_count {
-            add_request(&mut state.refills, state.invalidation_count, range);
+        if state.invalidation_count > state.earlier_invalidation_count
+            && let Some(pages) = round_to_pages(&range)
+        {
+            state.refills.insert(pages, state.invalidation_count);
+            state.request_count += 1;
         }
     }
 
@@ -131,16 +161,19 @@ impl RacingRequests {
 
     /// Returns the part of `range` whose pages may have been filled after the write was copied.
     fn find_refilled_range(&self, range: &Range<u64>) -> Option<Range<u64>> {
-        (self.state.lock().refills.iter())
-            .filter_map(|(_, refill)| intersect_ranges(refill, range))
+        (self.state.lock().refills.overlapping(range))
+            .filter_map(|(refill, _)| intersect_ranges(refill, range))
             .reduce(|first, second| first.start.min(second.start)..first.end.max(second.end))
     }
 
-    /// The inode's lock lets the kernel copy the next write only after the reply to a write or truncation.
+    /// Call it before the reply to a request that holds the inode's lock. The kernel copies the next write later.
     pub fn record_reply(&self) {
         let mut state = self.state.lock();
         state.earlier_invalidation_count = state.finished_invalidation_count;
         state.refills.clear();
+        state.write_backs.clear();
+        state.current_write_backs.clear();
+        state.request_count = 0;
     }
 }
 
@@ -271,13 +304,13 @@ impl<'a> CachedWrite<'a> {
         let (cache, thread) = (&self.open.cache, Arc::new(OnceLock::new()));
         let mut invalidation = tokio::spawn({
             let (cache, thread) = (cache.clone(), thread.clone());
-            let record_thread = move || _ = thread.set(Caller::from_current_thread());
+            let record_thread = move || _ = thread.set(OwnThread::find_current());
             async move { cache.drop_pages_with_hook(range, record_thread).await }
         });
         let is_only_request = || cache.racing_requests.locked_ranges.list_values().len() <= 1;
         let is_blocked = || {
             let thread = thread.get().copied().flatten();
-            is_only_request() && thread.is_some_and(Caller::is_waiting_for_page)
+            is_only_request() && thread.is_some_and(OwnThread::is_waiting_for_page)
         };
         let start_time = Instant::now();
         while (tokio::time::timeout(POLL_INTERVAL, &mut invalidation).await).is_err() {
@@ -311,6 +344,24 @@ mod tests {
         requests.record_reply();
         requests.record_fill(0..100);
         assert_eq!(find_range(), None);
+    }
+
+    #[test]
+    fn requests_for_other_pages_displace_no_record() {
+        let requests = Arc::<RacingRequests>::default();
+        let page_bytes = rustix::param::page_size() as u64;
+        let get_page = |index: u64| 2 * index * page_bytes..(2 * index + 1) * page_bytes;
+        requests.record_write_back(RequestId(6), get_page(0));
+        drop(requests.record_invalidation(0..u64::MAX));
+        for index in 0..2 * MAX_REQUEST_COUNT as u64 {
+            requests.record_fill(get_page(index));
+            requests.record_write_back(RequestId(8 + index), get_page(2 + index));
+        }
+        let actual = (
+            requests.list_newer_ranges(RequestId(4), &get_page(0)),
+            requests.find_refilled_range(&get_page(1)),
+        );
+        assert_eq!(actual, (vec![get_page(0)], Some(get_page(1))));
     }
 
     #[test]

@@ -25,6 +25,7 @@ use crate::cache::pages::PageCache;
 use crate::cache::state::SizeReply;
 use crate::cache::zeroing::{Growth, PendingZeroings};
 use crate::context::callers::Caller;
+use crate::context::own_threads::OwnThread;
 use crate::convert::RequestResult;
 use crate::kernel::loopback::LoopbackFile;
 use crate::kernel::notify::run_kernel_call;
@@ -62,7 +63,7 @@ pub struct SizeChanges {
     /// Each lasts until the kernel has truncated its pages.
     lowerings: TaskTracker,
     /// The threads that are in the kernel for one of those.
-    threads: PendingRequests<Option<Caller>>,
+    threads: PendingRequests<Option<OwnThread>>,
     /// The caller of the latest truncation.
     pub truncating_thread: parking_lot::Mutex<Option<Caller>>,
     /// The fills that wait for a lowering, with their pages locked.
@@ -92,7 +93,7 @@ impl Default for SizeChanges {
 
 impl SizeChanges {
     pub fn add_current_thread(&self) -> impl Drop {
-        self.threads.add_request(Caller::from_current_thread())
+        self.threads.add_request(OwnThread::find_current())
     }
 }
 
@@ -364,7 +365,7 @@ impl PageCache {
         let threads = changes.threads.list_values();
         threads.len() == changes.raises.len() + changes.lowerings.len()
             && self.has_only_waiting_fills()
-            && (threads.iter()).all(|thread| thread.is_some_and(Caller::is_waiting_for_page))
+            && (threads.iter()).all(|thread| thread.is_some_and(OwnThread::is_waiting_for_page))
     }
 
     fn has_only_waiting_fills(&self) -> bool {

@@ -20,6 +20,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
 use crate::context::host::IS_PROC_USABLE;
+use crate::context::own_threads::{PAGE_WAIT_WORDS, is_waiting_in};
 
 /// A request can arrive before its thread has gone to sleep.
 const MAX_YIELD_COUNT: usize = 16;
@@ -103,24 +104,9 @@ impl Caller {
         (thread_id != 0 && *IS_PROC_USABLE).then_some(Self { thread_id })
     }
 
-    pub fn from_current_thread() -> Option<Self> {
-        Self::from_thread_id(rustix::thread::gettid().as_raw_pid() as u32)
-    }
-
     /// Whether the thread sleeps until a page is unlocked or written back.
     pub fn is_waiting_for_page(self) -> bool {
-        self.is_waiting_in(["folio", "page"])
-    }
-
-    /// Whether the thread sleeps until its `removexattr` gets the inode's lock.
-    pub fn is_waiting_for_lock(self) -> bool {
-        self.is_waiting_in(["rwsem", "removexattr"])
-    }
-
-    /// Whether the name of the kernel's function in which the thread sleeps has one of `words`.
-    fn is_waiting_in(self, words: [&str; 2]) -> bool {
-        let function = fs::read_to_string(format!("/proc/{}/wchan", self.thread_id));
-        function.is_ok_and(|name| words.iter().any(|word| name.contains(word)))
+        is_waiting_in(self.thread_id, PAGE_WAIT_WORDS)
     }
 
     /// Unlike most files of a thread, this one needs no lock that `execve` holds.

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use crate::cache::pages::PageCache;
 use crate::cache::size::PREEMPTION_DELAY;
-use crate::context::callers::Caller;
+use crate::context::own_threads::OwnThread;
 use crate::kernel::loopback::LoopbackFile;
 use crate::kernel::notify::run_kernel_call;
 
@@ -96,7 +96,7 @@ impl PageCache {
             let (cache, thread) = (cache.clone(), thread.clone());
             let prepare_thread = move || {
                 become_real_time();
-                thread.get_or_init(Caller::from_current_thread);
+                thread.get_or_init(OwnThread::find_current);
             };
             async move {
                 if let Some(file) = LoopbackFile::find(&cache).await {
@@ -107,7 +107,8 @@ impl PageCache {
         let wait_for_waiter = move || {
             let wait_time = Instant::now();
             let is_queued = || {
-                (thread.get()).is_some_and(|thread| thread.is_none_or(Caller::is_waiting_for_lock))
+                (thread.get())
+                    .is_some_and(|thread| thread.is_none_or(OwnThread::is_waiting_for_lock))
             };
             while !is_queued() && !waiter.is_finished() && wait_time.elapsed() < budget {
                 std::thread::sleep(POLL_INTERVAL);

@@ -725,7 +725,7 @@ impl Filesystem for FuseFilesystem {
                 .write()
                 .insert(handle.0);
             open.cache.state.lock().may_be_mapped = true;
-            (open.cache.racing_requests).record_write_back(get_original_id(request), range.clone());
+            (open.cache).record_write_back(get_original_id(request), range.clone());
             let (write_back, data) = (
                 open.file.begin_change(ChangeKind::WriteBack, range.clone()),
                 writer.stalled_writes.hold_data(data),
@@ -865,13 +865,20 @@ impl Filesystem for FuseFilesystem {
     ) {
         let open = find_file!(self, handle, reply);
         open.cache.state.lock().unapplied_reply = None;
+        let is_repeated = self.get_services().dispatcher.gate.may_be_repeated(request);
         let call = Call::start(request, Operation::Fsync);
         dispatch!(
             (self, request, Repeatable, node, reply),
             call,
-            |services| call
-                .record_flush(&services, &open, open.file.sync_data())
-                .await?,
+            |services| {
+                let sync = async {
+                    match is_repeated {
+                        true => Box::pin(open.file.repeat_sync()).await,
+                        false => open.file.sync_data().await,
+                    }
+                };
+                call.record_flush(&services, &open, sync).await?
+            },
             send_empty
         );
     }

@@ -133,7 +133,7 @@ impl OpenFile {
     pub async fn fill_pages(
         self: &Arc<Self>, range: Range<u64>, thread: Option<Caller>,
     ) -> RequestResult<Vec<Bytes>> {
-        self.cache.racing_requests.record_fill(range.clone());
+        self.cache.record_fill(range.clone());
         let _request = self
             .cache
             .racing_requests

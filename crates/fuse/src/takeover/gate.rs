@@ -44,15 +44,17 @@ pub struct RequestGate {
 }
 
 impl RequestGate {
+    /// Whether a predecessor may have executed `request` without a reply.
+    pub fn may_be_repeated(&self, request: &Request) -> bool {
+        request.request_id().0 & RESENT_BIT != 0 && self.has_predecessor_crashed.load(SeqCst)
+    }
+
     pub fn create_admission(self: &Arc<Self>, request: &Request, class: RequestClass) -> Admission {
-        let is_resent = request.request_id().0 & RESENT_BIT != 0;
         let mut admission = Admission {
             gate: self.clone(),
             class,
             is_admitted: false,
-            is_in_doubt: is_resent
-                && class == RequestClass::Change
-                && self.has_predecessor_crashed.load(SeqCst),
+            is_in_doubt: class == RequestClass::Change && self.may_be_repeated(request),
             locked_range: None,
         };
         admission.try_admit();

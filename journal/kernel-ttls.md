@@ -30,7 +30,7 @@ The shard's protocol is unchanged, so no change waits longer than before, whatev
 A TTL of 16 ms already removes nearly all requests for the directories of a busy path. A longer one would lengthen the wait after a rename, and shorten the margin to the lease's end.
 A directory gets TTLs after eight uses without a change, so one in which a checkpoint creates files gets none.
 
-Files get none, unless they are [sealed](sealed-trees.md). Their renewal lasts 50 ms, which leaves no margin, and a longer one would let a paused mount delay each commit to a file that it has looked up.
+Files get none, unless they are [sealed](sealed-trees.md) and `cache_attributes` is set. Their renewal lasts 50 ms, which leaves no margin, and a longer one would let a paused mount delay each commit to a file that it has looked up.
 
 ## What relied on a request for each step
 
@@ -45,12 +45,23 @@ Files get none, unless they are [sealed](sealed-trees.md). Their renewal lasts 5
 ## Attributes are not cached by default
 
 The first version (53be5eb8) also gave attributes a TTL. FUSE has no absolute expiry, so only a running worker can cancel a late reply. If the worker and that reply were both delayed beyond the lease, by 110 to 470 ms,
-calls could see the old directory for one TTL. A pause must not cost a right answer, so that became the setting `cache_directory_attributes`.
+calls could see the old directory for one TTL. A pause must not cost a right answer, so that became a setting.
 
 Names alone are exact under any pause, because each step still waits for the worker's `GETATTR`. They save half of the requests of a path.
 
-Waiting for each holder's acknowledgement or session end would also close the window. It was rejected for unsealed directories: a dead mount would delay the rename of a checkpoint's directory by 30 s. An unseal does wait so.
-There the window needs a stop that outlasts the mount's session, or one in the first 0.5 s of a new leader.
+Waiting for each holder's acknowledgement or session end only narrows the window, and a dead mount would delay the rename of a checkpoint's directory by 30 s.
+
+### Neither are sealed attributes (K451)
+
+An unseal does wait so, and sealed inodes therefore had a TTL by default. But a stop that outlasted the mount's session, or one in the first 0.5 s of a new leader, still left the window. They now need the same setting, which became `cache_attributes`.
+That costs a sealed tree the difference between the second and fourth row [below](#figures). Its opens and lookups still need no request to the shard.
+
+| Option | Why not |
+|---|---|
+| The unseal waits without a limit | A dead host would block it for good, and a new leader would need a replicated list of holders |
+| A timer's signal handler clears the TTL in the reply's buffer | It covers a stopped worker, but not a caller that applies its reply late, nor a paused virtual machine |
+| No TTL for the root, as a gate for the rest | A walk from a descriptor or a working directory passes no root, and `chdir` and `O_PATH` do not show where one can start |
+| The `LOOKUP` of a file, which has no TTL, fails with `ESTALE` after a late reply | Exact for files. But `stat`, `access` and `chdir` of a directory send nothing |
 
 ## A new worker
 
@@ -65,8 +76,8 @@ The worker's `read` calls count its FUSE requests and its replies from nodes. Un
 |---|---|---|
 | A local disk | 3.1, 2.6 | |
 | Default: names | 13.5, 13.6 | 58,900, 58,500 |
-| `cache_directory_attributes` | 6.8, 6.8 | 20,900, 20,900 |
-| Sealed | 8.4, 8.7 | 25,700, 27,800 |
+| Attributes of directories | 6.8, 6.8 | 20,900, 20,900 |
+| Sealed, with attributes of sealed inodes | 8.4, 8.7 | 25,700, 27,800 |
 | Both | 5.8, 6.9 | 17,000, 20,400 |
 
 So the setting halves the time, and none reaches T14's 1.3 times. About ten requests for each module remain in any mode: the lookups of its two files, and the open, queries and close of one.

@@ -25,7 +25,7 @@ So a seal recalls the file's range leases as a truncation does, also the sender'
 | Option | Result |
 |---|---|
 | A lease of 10 s or more without recalls | Rejected. Each unseal would wait that long on each shard, and the path above the tree needs a renewal every 400 ms anyway |
-| **One ordinary lease for all sealed inodes of a shard, and an epoch** | Chosen. An unseal takes one round trip, or 30 s beside a dead holder, whose kernel may have attributes. After an idle time, one reply with the same epoch validates all cached values |
+| **One ordinary lease for all sealed inodes of a shard, and an epoch** | Chosen. An unseal takes one round trip, or 30 s beside a dead holder, whose kernel [may have attributes](kernel-ttls.md#neither-are-sealed-attributes-k451). After an idle time, one reply with the same epoch validates all cached values |
 
 The price is that any unseal, and a new leader, makes mounts look up that shard's other sealed files again. Their pages stay.
 

@@ -49,11 +49,11 @@ pub struct MountOptions {
     /// (`journal/host-cost.md`). Off, because each small read then is a request, and processes share no
     /// pages. Turn it on for a mount whose files are each read once, in calls of 128 KiB or more.
     pub is_page_cache_bypassed: bool,
-    /// Whether the kernel also caches the attributes of unsealed directories, which saves one request for each
-    /// directory of a path (`journal/kernel-ttls.md`). Off, because a host or worker that stops for over 0.1 s
-    /// during such a reply can then miss another mount's change of that directory for 30 ms. Turn it on for
-    /// deep, unsealed trees whose directories no other host renames, removes or restricts during a job.
-    pub are_directory_attributes_cached: bool,
+    /// Whether the kernel also caches the attributes of directories and sealed files, which saves one request for
+    /// each directory of a path (`journal/kernel-ttls.md`). Off, because a host or worker that stops for over 0.1 s
+    /// during such a reply can then miss another mount's change of that inode for 30 ms. Turn it on for deep trees
+    /// that no other host unseals, renames, removes or restricts during a job.
+    pub are_attributes_cached: bool,
     /// The memory for the data of writes that wait for the write buffer.
     pub stalled_write_bytes: usize,
     /// Where such data waits above `stalled_write_bytes`, in unnamed files. So do the copies of written pages.
@@ -82,7 +82,7 @@ impl Default for MountOptions {
                 .map_or(2, |count| count.get().clamp(2, 8)),
             readahead_bytes: 512 << 10,
             is_page_cache_bypassed: false,
-            are_directory_attributes_cached: false,
+            are_attributes_cached: false,
             stalled_write_bytes: 64 << 20,
             // `/tmp` is often in memory.
             spill_directory: std::env::var_os("TMPDIR")

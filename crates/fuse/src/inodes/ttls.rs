@@ -1,4 +1,4 @@
-//! Lets the kernel cache the names of leased directories, and the attributes of sealed inodes; see
+//! Lets the kernel cache the names of leased directories, and optionally attributes; see
 //! `journal/kernel-ttls.md`.
 //!
 //! The kernel counts a TTL from when the caller next runs. An invalidation of attributes takes no lock,
@@ -91,7 +91,7 @@ pub struct Ttls {
     state: Mutex<State>,
     /// The directories that a call in progress may have searched without a request.
     recent_directories: ExpiringMap<INodeNo, ()>,
-    are_directory_attributes_cached: bool,
+    are_attributes_cached: bool,
 }
 
 /// The TTL of a name. Drop it after the reply.
@@ -152,7 +152,7 @@ impl Ttls {
             nodes,
             state: Mutex::default(),
             recent_directories: ExpiringMap::new(REVALIDATION_TIMEOUT),
-            are_directory_attributes_cached: options.are_directory_attributes_cached,
+            are_attributes_cached: options.are_attributes_cached,
         }
     }
 
@@ -197,7 +197,8 @@ impl Ttls {
         let is_sealed = attributes.is_sealed()
             && !self.client.is_writable(attributes.inode)
             && self.client.leases().has_seal_lease(attributes.inode);
-        let is_cacheable = (is_sealed || is_directory && self.are_directory_attributes_cached)
+        let is_cacheable = self.are_attributes_cached
+            && (is_sealed || is_directory)
             && self.find_inode(node) == Some(attributes.inode)
             && (self.client.leases()).watch_attributes(attributes, MIN_LEASE_TIME)
             && (self.nodes).access_permissions(node, |state| state.get_applied())

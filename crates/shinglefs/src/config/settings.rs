@@ -193,8 +193,8 @@ pub struct MountSettings {
     pub allow_setuid: Option<bool>,
     /// See `MountOptions::is_page_cache_bypassed`.
     pub direct_io: Option<bool>,
-    /// See `MountOptions::are_directory_attributes_cached`.
-    pub cache_directory_attributes: Option<bool>,
+    /// See `MountOptions::are_attributes_cached`.
+    pub cache_attributes: Option<bool>,
 }
 
 /// A memory budget's default, and the size below which its user cannot overlap its I/O.

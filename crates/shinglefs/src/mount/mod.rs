@@ -173,7 +173,7 @@ fn create_options(config: &MountConfig, arguments: &MountArguments) -> MountOpti
     options.is_privileged_content_allowed =
         settings.allow_setuid == Some(true) && !arguments.flags.is_privileged_content_denied;
     options.is_page_cache_bypassed = settings.direct_io == Some(true);
-    options.are_directory_attributes_cached = settings.cache_directory_attributes == Some(true);
+    options.are_attributes_cached = settings.cache_attributes == Some(true);
     options.node_bytes = get_budgets(config).inode_table_bytes;
     options.filled_page_bytes = match settings.memory {
         Some(memory) => memory.0.max(MIN_FILLED_PAGE_BYTES),

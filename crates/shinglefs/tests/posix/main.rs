@@ -127,6 +127,7 @@ fn main() -> ExitCode {
             sealed_tree_refuses_changes_on_every_mount,
             seal_keeps_earlier_changes_and_fails_earlier_descriptors,
             cached_attributes_of_sealed_file_end_with_unseal,
+            kernel_caches_no_sealed_attributes_by_default,
             only_owner_changes_seal,
         ],
         ttls: [

@@ -12,7 +12,7 @@ use shinglefs_protocol::{InodeId, codec};
 
 use crate::fixture::{BINARY_PATH, Workspace, get_errno, map_shared};
 use crate::permissions::{USER_ID, run_as_user};
-use crate::ttls::wait_until_cached;
+use crate::ttls::{count_replies, start_caching_mount, wait_until_cached};
 
 fn run_tree_command(verb: &str, path: &Path) -> Result<()> {
     let output = Command::new(BINARY_PATH)
@@ -115,7 +115,8 @@ pub fn seal_keeps_earlier_changes_and_fails_earlier_descriptors(
 pub fn cached_attributes_of_sealed_file_end_with_unseal(workspace: &Workspace) -> Result<()> {
     let (top, remote_path) = (workspace.get_path(2, "a"), workspace.get_path(2, "a/file"));
     fs::write(&remote_path, "")?;
-    let file = File::open(workspace.get_path(0, "a/file"))?;
+    let (_mount, root) = start_caching_mount(workspace)?;
+    let file = File::open(root.join("a/file"))?;
     for size_bytes in 1..4 {
         run_tree_command("seal", &top)?;
         wait_until_cached(|| Ok(file.metadata().map(drop)?))?;
@@ -124,6 +125,22 @@ pub fn cached_attributes_of_sealed_file_end_with_unseal(workspace: &Workspace) -
         assert_eq!(file.metadata()?.len(), size_bytes as u64);
     }
     Ok(())
+}
+
+/// An unseal stops waiting for a stopped mount, which cannot invalidate what its kernel has cached.
+pub fn kernel_caches_no_sealed_attributes_by_default(workspace: &Workspace) -> Result<()> {
+    fs::write(workspace.get_path(2, "a/file"), "")?;
+    run_tree_command("seal", &workspace.get_path(2, "a"))?;
+    let mount = workspace.start_mount(toml::Table::new())?;
+    for name in ["a", "a/file"] {
+        let file = File::open(mount.path.join(workspace.name).join(name))?;
+        let initial_count = count_replies(&mount)?;
+        (0..1000).try_for_each(|_| file.metadata().map(drop))?;
+        // The last reply may not be counted yet.
+        let reply_count = count_replies(&mount)? - initial_count + 1;
+        assert!(reply_count >= 1000, "{name} has had {reply_count} replies");
+    }
+    run_tree_command("unseal", &workspace.get_path(2, "a"))
 }
 
 pub fn only_owner_changes_seal(workspace: &Workspace) -> Result<()> {

@@ -23,6 +23,13 @@ fn count_sleeps() -> Result<u64> {
     Ok(count.trim().parse()?)
 }
 
+/// Returns the number of `write` calls of the mount's worker.
+pub fn count_replies(mount: &Mount) -> Result<u64> {
+    let text = fs::read_to_string(format!("/proc/{}/io", mount.get_pid().as_raw_pid()))?;
+    let count = text.lines().find_map(|line| line.strip_prefix("syscw: "));
+    Ok(count.context("no count")?.parse()?)
+}
+
 /// Repeats `run_call` until it has needed no reply of the mount.
 pub fn wait_until_cached(mut run_call: impl FnMut() -> Result<()>) -> Result<()> {
     wait_until("the kernel answers a call", || {
@@ -37,9 +44,9 @@ pub fn cache_path(path: &Path) -> Result<()> {
     Ok((0..50).try_for_each(|_| fs::metadata(path).map(drop))?)
 }
 
-/// Returns a mount that also caches the attributes of directories, and the test's directory on it.
+/// Returns a mount that also caches attributes, and the test's directory on it.
 pub fn start_caching_mount(workspace: &Workspace) -> Result<(Mount, PathBuf)> {
-    let mount = workspace.start_mount(toml::toml! { cache_directory_attributes = true })?;
+    let mount = workspace.start_mount(toml::toml! { cache_attributes = true })?;
     let root = mount.path.join(workspace.name);
     Ok((mount, root))
 }
@@ -48,17 +55,12 @@ pub fn busy_path_needs_no_lookups_by_default(workspace: &Workspace) -> Result<()
     // One step, because a longer walk can outlast the TTL on a slow host.
     let parent = File::open(workspace.get_path(0, ""))?;
     let stat_child = || rustix::fs::statat(&parent, "a", rustix::fs::AtFlags::empty()).map(drop);
-    let io_path = format!("/proc/{}/io", workspace.mounts[0].get_pid().as_raw_pid());
-    let count_replies = || -> Result<u64> {
-        let text = fs::read_to_string(&io_path)?;
-        let count = text.lines().find_map(|line| line.strip_prefix("syscw: "));
-        Ok(count.context("no count")?.parse()?)
-    };
+    let mount = &workspace.mounts[0];
     wait_until("a stat needs one request for each directory", || {
         (0..50).try_for_each(|_| stat_child())?;
-        let initial_count = count_replies()?;
+        let initial_count = count_replies(mount)?;
         stat_child()?;
-        let reply_count = count_replies()? - initial_count;
+        let reply_count = count_replies(mount)? - initial_count;
         assert!(reply_count >= 2, "attributes are cached: {reply_count}");
         Ok(reply_count == 2)
     })

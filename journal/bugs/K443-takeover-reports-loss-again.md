@@ -28,6 +28,9 @@ The record has the report. A worker can die between that store and its reply, so
 
 The test now waits for the successor. If a `close` has failed after another call than a sync, it syncs once and ignores that result. Every later error is a violation.
 
+Three longer runs then each ended with `SIGBUS`, two of them after about 150 and 190 kills; the third had no logs. In those two, the kill had lost a write, and the next store faulted on its range.
+That is the documented failure of such a read, so the test now counts the signal as an error of that call. It is still a violation without a kill since the open, and in every other scenario.
+
 ## Tests
 
 `mounts/takeover_reports_loss_once` fails on 3efab005.

@@ -1,16 +1,20 @@
 """A process that makes system calls on one file through one mount."""
 
 import ctypes
+import errno
 import fcntl
 import mmap
 import multiprocessing
 import os
+import signal
 import struct
 
 from harness.libc import LIBC
 
 MAX_FILE_BYTES = 4 << 20
 CALL_TIMEOUT_SECONDS = 120
+MAP_FIXED = 0x10
+PROTECTION = mmap.PROT_READ | mmap.PROT_WRITE
 FALLOCATE_MODES = {"allocate": 0, "punch": 3, "zero": 16}
 OPEN_FLAGS = {
     "read_write": os.O_RDWR,
@@ -29,7 +33,7 @@ class ViolationError(Exception):
 
 
 class CallError(ViolationError):
-    """A system call has returned an error."""
+    """A system call has returned an error, or an access to the mapping has raised SIGBUS."""
 
     def __init__(self, message, call_name):
         super().__init__(message)
@@ -46,6 +50,7 @@ class OpenFile:
 
     def __init__(self, path):
         self.path, self.descriptors, self.address = path, {}, None
+        self.has_bus_error = False
 
     def get_descriptor(self, name):
         if name not in self.descriptors:
@@ -54,12 +59,31 @@ class OpenFile:
 
     def get_address(self):
         if self.address is None:
-            protection = mmap.PROT_READ | mmap.PROT_WRITE
             descriptor = self.get_descriptor("read_write")
-            address = LIBC.mmap(None, MAX_FILE_BYTES, protection, mmap.MAP_SHARED, descriptor, 0)
+            address = LIBC.mmap(None, MAX_FILE_BYTES, PROTECTION, mmap.MAP_SHARED, descriptor, 0)
             check_result(ctypes.c_long(address).value)
             self.address = address
         return self.address
+
+    def unmap_file(self):
+        if self.address is not None:
+            check_result(LIBC.munmap(self.address, MAX_FILE_BYTES))
+            self.address = None
+
+    def handle_bus_error(self, _):
+        """Let the failed access continue in anonymous memory. `run_call` then reports it."""
+        self.has_bus_error = True
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED
+        if LIBC.mmap(self.address, MAX_FILE_BYTES, PROTECTION, flags, -1, 0) != self.address:
+            os.abort()
+
+    def run_call(self, name, *arguments):
+        result = getattr(self, name)(*arguments)
+        if self.has_bus_error:
+            self.has_bus_error = False
+            self.unmap_file()
+            raise OSError(errno.EFAULT, "SIGBUS")
+        return result
 
     def write(self, name, offset, data):
         count = os.pwrite(self.get_descriptor(name), data, offset)
@@ -112,9 +136,7 @@ class OpenFile:
             fcntl.fcntl(descriptor, command, struct.pack("hhqqi4x", lock_type, 0, 0, 0, 0))
 
     def close(self):
-        if self.address is not None:
-            check_result(LIBC.munmap(self.address, MAX_FILE_BYTES))
-            self.address = None
+        self.unmap_file()
         while self.descriptors:
             os.close(self.descriptors.popitem()[1])
 
@@ -125,11 +147,14 @@ class OpenFile:
 
 def serve_calls(connection):
     file = OpenFile(None)
+    # A handler of Python's `signal` module would run only after the access, which never ends.
+    handler = ctypes.CFUNCTYPE(None, ctypes.c_int)(file.handle_bus_error)
+    LIBC.signal(signal.SIGBUS, handler)
     while True:
         results = []
-        for name, *arguments in connection.recv():
+        for call in connection.recv():
             try:
-                results.append(getattr(file, name)(*arguments))
+                results.append(file.run_call(*call))
             except (OSError, AssertionError) as error:
                 results.append(error)
                 break

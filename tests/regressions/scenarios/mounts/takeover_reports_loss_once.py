@@ -32,7 +32,8 @@ def check_cluster(cluster: Cluster) -> str | None:
     cluster.kill_worker()
     signal_nodes(cluster, signal.SIGCONT)
     mapping.close()
-    assert (error := get_outcome(os.close, descriptor)) in ("ESTALE", "EIO")
+    error = get_outcome(os.close, descriptor)
+    assert error in ("ESTALE", "EIO")
 
     # Only `close` has had the error, so a further worker must keep it.
     cluster.upgrade_mount()
@@ -45,7 +46,8 @@ def check_cluster(cluster: Cluster) -> str | None:
     # The successor cannot tell whether this call is the one that was to report the loss.
     descriptor = os.open(path, os.O_RDWR)
     signal_nodes(cluster, signal.SIGSTOP)
-    assert (sync := Call(os.fsync, descriptor)).wait_for_outcome(0.5) == "pending"
+    sync = Call(os.fsync, descriptor)
+    assert sync.wait_for_outcome(0.5) == "pending"
     cluster.kill_worker()
     signal_nodes(cluster, signal.SIGCONT)
     outcomes += sync.wait_for_outcome(90), get_outcome(os.fsync, descriptor)

@@ -2,10 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shinglefs_placement::Placer;
 use shinglefs_protocol::segment::SegmentLayout;
 use shinglefs_protocol::{DriveId, NodeId, SegmentId};
-
-use crate::placement::Placer;
 
 #[derive(Default)]
 pub(crate) struct DriveClaims {

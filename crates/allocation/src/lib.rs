@@ -14,8 +14,6 @@ mod drive_claims;
 mod epoch;
 mod open_segment;
 mod pacing;
-mod parity_balance;
-mod placement;
 mod pool;
 mod reservations;
 mod segment_set;
@@ -28,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
+use shinglefs_placement::Placer;
 use shinglefs_protocol::cluster::{AllocationReport, ClusterMap, ClusterUsage};
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe, ReserveSpace};
 use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream};
@@ -38,7 +37,6 @@ use tokio::time::Instant;
 
 pub use epoch::get_next_epoch;
 use open_segment::Condition;
-use placement::Placer;
 use pool::Pool;
 pub use task::{FenceTask, OpenTask, ResumeTask, Task};
 

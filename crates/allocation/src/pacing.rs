@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
+use shinglefs_placement::Placer;
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::grant::GrantStripe;
-
-use crate::placement::Placer;
 
 /// A paced writer keeps at least this share of the rate of one drive.
 const MIN_DRIVE_SHARE: f64 = 0.5;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use shinglefs_placement::{PlacementRequest, Purpose};
 use shinglefs_protocol::cluster::AllocationReport;
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::grant::{
@@ -17,7 +18,6 @@ use tokio::time::Instant;
 
 use crate::open_segment::{Condition, OpenSegment, Phase};
 use crate::pacing::compute_delay;
-use crate::placement::{PlacementRequest, Purpose};
 use crate::reservations::Reservations;
 use crate::segment_set::{SegmentSet, compute_backlog_cell_count};
 use crate::user_turns::{MAX_TURN_WAIT, UserTurns};

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use shinglefs_placement::{ColumnPlacement, ParityBalance};
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe};
 use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream, StripeAddress};
 use shinglefs_protocol::{
@@ -12,8 +13,6 @@ use tokio::time::Instant;
 
 use crate::drive_claims::DriveClaims;
 use crate::open_segment::{Condition, OpenSegment, Phase};
-use crate::parity_balance::ParityBalance;
-use crate::placement::ColumnPlacement;
 use crate::{Context, FenceTask, OpenTask, ShardTables, Task, get_next_epoch};
 
 /// The full cells that may wait for one drive. It writes two with each flush, and the others keep it

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use shinglefs_allocation::{Allocator, OpenTask, ShardTables, Task};
-use shinglefs_cluster::{ColumnPlacer, SpaceTracker};
+use shinglefs_placement::{ColumnPlacer, SpaceTracker};
 use shinglefs_protocol::cluster::{
     ClusterMap, ClusterParameters, ClusterUsage, DriveInfo, NodeInfo, NodeLiveness, NodeMode,
     PlaceColumn, ShardReport,

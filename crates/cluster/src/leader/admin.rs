@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use shinglefs_placement::RackRule;
 use shinglefs_protocol::cluster::{
     AdminAction, ChangeCluster, ChangeEffect, ClusterMap, ClusterStatus, MetadataDriveFault,
     NodeInfo, NodeLiveness, NodeMode,
@@ -19,7 +20,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::balance::is_active;
 use super::{Monitor, commit_changes, create_refusal};
-use crate::RackRule;
 use crate::bootstrap::check_replica_limits;
 use crate::service::Context;
 use crate::state::{MapChange, MapState};
@@ -99,7 +99,7 @@ impl Monitor {
     ) -> Result<ChangeEffect> {
         let status = self.get_status(now)?;
         let (map, next_map) = (&*status.map, &*next_state.map);
-        let usable_bytes = self.space.compute_capacity(next_map).usable_bytes();
+        let usable_bytes = self.space.compute_usable_bytes(next_map);
         let mut effect = ChangeEffect {
             available_bytes: usable_bytes.saturating_sub(status.usage.live_bytes),
             ..ChangeEffect::default()

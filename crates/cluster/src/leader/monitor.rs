@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shinglefs_placement::{ColumnPlacer, SpaceTracker};
 use shinglefs_protocol::cluster::{
     ClusterMap, ClusterUsage, DelayCause, DriveInfo, GroupReport, MetadataDriveFault, NodeLiveness,
     NodeMode, ShardReport,
@@ -30,9 +31,9 @@ use super::flapping::OutageSeries;
 use super::mounts::MountTable;
 use super::publisher::UsagePublisher;
 use super::rebuilds::RebuildTracker;
+use crate::ClusterConfig;
 use crate::messages::{Heartbeat, HeartbeatReply, NodeIdentity};
 use crate::state::MapChange;
-use crate::{ClusterConfig, ColumnPlacer, SpaceTracker};
 
 /// About 20 times what an update of the summary takes.
 const USAGE_AGE_PER_DRIVE: Duration = Duration::from_micros(10);

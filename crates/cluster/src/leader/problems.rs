@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use shinglefs_placement::WritableNodes;
 use shinglefs_protocol::MIN_COLUMN_COUNT;
 use shinglefs_protocol::cluster::{
     ClusterStatus, DelayCause, DriveInfo, Health, MetadataDriveFault, NodeInfo, NodeLiveness,
@@ -15,7 +16,6 @@ use shinglefs_replication::VOTER_COUNT;
 use tokio::time::Instant;
 
 use super::monitor::NodeRecord;
-use crate::WritableNodes;
 
 /// The shards' counts of degraded segments reflect a drive failure within this time.
 const DAMAGE_REPORT_DELAY: Duration = Duration::from_secs(5);

@@ -19,7 +19,7 @@ impl Monitor {
                 .collect()
         };
         let drives = Vec::from_iter(
-            (self.map.drives.keys()).filter_map(|drive| self.space.reports.get(drive).cloned()),
+            (self.map.drives.keys()).filter_map(|drive| self.space.find_report(*drive).cloned()),
         );
         let mut status = ClusterStatus {
             health: Health::Healthy,
@@ -54,7 +54,7 @@ impl Monitor {
         let check = HealthCheck {
             status: &status,
             nodes: &self.nodes,
-            writable_nodes: &self.space.nodes,
+            writable_nodes: self.space.writable_nodes(),
             drive_failure_time: self.drive_failure_time,
             slow_start_times: &self.slow_start_times,
             now,
@@ -78,6 +78,6 @@ impl Monitor {
         let mut map = ClusterMap::clone(&self.map);
         map.drives
             .retain(|_, drive| Some(drive.node) != largest_node);
-        self.space.compute_capacity(&map).usable_bytes()
+        self.space.compute_usable_bytes(&map)
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use shinglefs_cluster::RackRule;
+use shinglefs_placement::RackRule;
 use shinglefs_protocol::clone::remove_shared_bytes;
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::file::GetExtents;

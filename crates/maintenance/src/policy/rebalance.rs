@@ -1,5 +1,6 @@
-//! Which column moves to a drive that has too many empty zones.
+//! Which columns can move to a drive that has too many empty zones.
 
+use shinglefs_placement::select_moved_column;
 use shinglefs_protocol::SegmentId;
 use shinglefs_protocol::cluster::{ClusterUsage, MoveDestination};
 use shinglefs_protocol::segment::{Segment, SegmentState};
@@ -7,10 +8,7 @@ use shinglefs_protocol::segment::{Segment, SegmentState};
 use super::repair::ColumnFaults;
 use super::topology::Topology;
 
-/// Returns a column on the fullest node. The move leaves that node no emptier than `destination`, so it is not undone.
-///
-/// It prefers live bytes, which the cleaner will copy last, but only up to three quarters of a segment. The
-/// fullest segments hold data that is only read, and a drive that received nothing else would be overloaded.
+/// Applies [`select_moved_column`] to the columns of intact sealed `segments` that the node of `destination` can take.
 pub fn select_move<'a>(
     segments: impl Iterator<Item = &'a Segment>,
     destination: MoveDestination,
@@ -22,33 +20,20 @@ pub fn select_move<'a>(
         let faults = ColumnFaults::new(segment, topology);
         segment.state == SegmentState::Sealed && faults.is_transient() && !faults.is_unreadable()
     };
-    let rack_rule = topology.get_rack_rule();
-    let max_ranked_bytes = topology.parameters.max_segment_payload_bytes() / 4 * 3;
-    let mut candidates = Vec::new();
-    for segment in segments.filter(is_movable) {
-        for (column, drive) in (0..).zip(segment.layout.list_drives()) {
-            if drive != destination.drive
-                && !usage.underfilled_drives.contains(&drive)
-                && !usage.slow_drives.contains(&drive)
-                && topology.can_receive_column(destination_node, segment, column)
-                && rack_rule.can_move_column(&segment.layout, column, destination.drive)
-                && let Some(space) = topology
-                    .find_node(drive)
-                    .and_then(|node| usage.nodes.get(&node))
-            {
-                let empty_count = space.empty_zone_count - space.slow_zone_count + 1;
-                let empty_fraction = empty_count as f32 / space.zone_count as f32;
-                candidates.push((
-                    empty_fraction,
-                    segment.live_bytes.min(max_ranked_bytes),
-                    (segment.layout.id, column),
-                ));
-            }
-        }
-    }
-    let (empty_fraction, _, column) = (candidates.into_iter())
-        .min_by(|left, right| left.0.total_cmp(&right.0).then(right.1.cmp(&left.1)))?;
-    (empty_fraction <= destination.empty_fraction).then_some(column)
+    let columns = segments.filter(is_movable).flat_map(|segment| {
+        ((0..).zip(segment.layout.list_drives()))
+            .filter(move |(column, _)| {
+                topology.can_receive_column(destination_node, segment, *column)
+            })
+            .filter_map(move |(column, drive)| Some((segment, column, topology.find_node(drive)?)))
+    });
+    select_moved_column(
+        columns,
+        destination,
+        usage,
+        topology.get_rack_rule(),
+        &topology.parameters,
+    )
 }
 
 #[cfg(test)]

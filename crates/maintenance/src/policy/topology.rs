@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
-use shinglefs_cluster::{RackRule, WritableNodes};
+use shinglefs_placement::{RackRule, WritableNodes};
 use shinglefs_protocol::cluster::{
     ClusterMap, ClusterParameters, ClusterUsage, DriveHealth, DriveInfo, NodeLiveness, NodeMode,
 };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shinglefs_cluster::RackRule;
+use shinglefs_placement::RackRule;
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, PlaceColumn};
 use shinglefs_protocol::drive::{AllocationClass, BindZone, ColumnLocation, ResetZone};
 use shinglefs_protocol::loss::{ListAbsentZones, MarkExtentsLost, RecordLostBlocks, count_blocks};

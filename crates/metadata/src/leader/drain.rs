@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, btree_set};
 use std::sync::{Arc, LazyLock};
 
 use futures::future::join_all;
-use shinglefs_cluster::DrainRule;
 use shinglefs_erasure::{BlockAddress, verify_block};
+use shinglefs_placement::DrainRule;
 use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::drive::{ColumnLocation, IoClass, ReadBlocks};
 use shinglefs_protocol::loss::ColumnLoss;

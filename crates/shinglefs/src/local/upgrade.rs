@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use shinglefs_cluster::RackRule;
+use shinglefs_placement::RackRule;
 use shinglefs_protocol::NodeId;
 use shinglefs_protocol::cluster::{ClusterMap, NodeMode};
 use shinglefs_routing::ClusterClient;

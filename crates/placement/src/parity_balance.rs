@@ -7,7 +7,7 @@ use shinglefs_protocol::{DriveId, PARITY_COLUMN_COUNT};
 
 /// By how much each drive's data columns exceed its share.
 #[derive(Default)]
-pub(crate) struct ParityBalance(BTreeMap<DriveId, i64>);
+pub struct ParityBalance(BTreeMap<DriveId, i64>);
 
 impl ParityBalance {
     pub fn record_segment(&mut self, layout: &SegmentLayout) {

@@ -11,7 +11,7 @@ use shinglefs_protocol::maintenance::DriveDependency;
 use shinglefs_protocol::segment::{Extent, Segment};
 use shinglefs_protocol::{DriveId, NodeId, PARITY_COLUMN_COUNT};
 
-use crate::space::list_counted_drives;
+use crate::capacity::list_counted_drives;
 
 pub struct DrainRule<'a> {
     map: &'a ClusterMap,

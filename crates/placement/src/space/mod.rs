@@ -1,6 +1,5 @@
 //! Summarizes the reports of drives and shards, for the shards that place segments. It does no I/O.
 
-mod capacity;
 mod exhaustion;
 mod imbalance;
 mod reserve;
@@ -16,8 +15,8 @@ use shinglefs_protocol::{DriveId, NodeId};
 use tokio::time::Instant;
 
 use crate::WritableNodes;
-use capacity::{Capacity, count_segments};
-pub(crate) use capacity::{count_node_zones, list_counted_drives, select_width};
+use crate::capacity::{Capacity, count_segments};
+
 use exhaustion::ExhaustionDetector;
 use reserve::{RepairTimer, can_refill_reserve};
 
@@ -31,7 +30,7 @@ pub struct SpaceTracker {
     readable_drives: Vec<DriveId>,
     pub(crate) reports: FxHashMap<DriveId, DriveReport>,
     /// Each after the time at which it counts as recovered.
-    pub(crate) flapping_nodes: BTreeSet<(Option<Instant>, NodeId)>,
+    pub flapping_nodes: BTreeSet<(Option<Instant>, NodeId)>,
     /// `None` if the map, a reserve or the size of the metadata copies has changed.
     capacity: Option<Capacity>,
     usage: Arc<ClusterUsage>,
@@ -91,9 +90,21 @@ impl SpaceTracker {
         self.usage.clone()
     }
 
-    /// Returns the capacity that `map`, which may be hypothetical, gives with the known reserves.
-    pub(crate) fn compute_capacity(&self, map: &ClusterMap) -> Capacity {
+    pub fn writable_nodes(&self) -> &WritableNodes {
+        &self.nodes
+    }
+
+    pub fn find_report(&self, drive: DriveId) -> Option<&DriveReport> {
+        self.reports.get(&drive)
+    }
+
+    fn compute_capacity(&self, map: &ClusterMap) -> Capacity {
         Capacity::from_map(map, |drive| self.reports.get(&drive))
+    }
+
+    /// Returns the usable capacity that `map`, which may be hypothetical, gives with the known reserves.
+    pub fn compute_usable_bytes(&self, map: &ClusterMap) -> u64 {
+        self.compute_capacity(map).usable_bytes()
     }
 
     /// Recomputes the summary. `is_complete` says that every shard's report is recent.

@@ -11,7 +11,7 @@ use shinglefs_protocol::{
     DriveId, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT,
 };
 
-use crate::space::{count_node_zones, list_counted_drives, select_width};
+use crate::capacity::{count_node_zones, list_counted_drives, select_width};
 
 /// Groups `values` by the racks of their nodes. A node without a rack is a rack of its own.
 pub(crate) fn group_by_rack<T>(

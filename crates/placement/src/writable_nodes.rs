@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, NodeMode};
 use shinglefs_protocol::{DriveId, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT};
 
+use crate::capacity::{count_node_zones, list_counted_drives, select_width};
 use crate::racks::{RackRule, RackSizes};
-use crate::space::{count_node_zones, list_counted_drives, select_width};
 
 pub struct WritableNodes {
     /// The healthy drives of each node that is up and active.

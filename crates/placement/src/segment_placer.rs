@@ -8,7 +8,6 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
-use shinglefs_cluster::WritableNodes;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::grant::{Lag, ReserveSpace};
@@ -17,6 +16,8 @@ use shinglefs_protocol::{
     DriveId, Error, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT,
 };
 use tokio::time::Instant;
+
+use crate::WritableNodes;
 
 /// Covers the time that the map leader needs to declare a node down or a drive slow.
 const SUSPICION_DURATION: Duration = Duration::from_secs(3);
@@ -33,7 +34,7 @@ const NARROWING_DELAY: Duration = Duration::from_secs(10);
 
 /// Why a segment is opened.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Purpose {
+pub enum Purpose {
     /// No healthy segment has space.
     Space,
     /// The same, after no placement without avoided drives was found.
@@ -44,7 +45,7 @@ pub(crate) enum Purpose {
     Throughput,
 }
 
-pub(crate) struct PlacementRequest<'a> {
+pub struct PlacementRequest<'a> {
     pub stream: Stream,
     pub purpose: Purpose,
     pub wait_duration: Duration,
@@ -54,14 +55,14 @@ pub(crate) struct PlacementRequest<'a> {
     pub node_column_counts: &'a BTreeMap<NodeId, u32>,
 }
 
-pub(crate) struct ColumnPlacement {
+pub struct ColumnPlacement {
     pub node: NodeId,
     /// The node chooses among these.
     pub drives: Vec<DriveId>,
     pub class: AllocationClass,
 }
 
-pub(crate) struct Placer {
+pub struct Placer {
     pub map: Arc<ClusterMap>,
     pub usage: Arc<ClusterUsage>,
     pub nodes: WritableNodes,

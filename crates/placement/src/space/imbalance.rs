@@ -11,7 +11,7 @@ use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::{DriveId, ShardId};
 
 use super::SpaceTracker;
-use super::capacity::count_segments;
+use crate::capacity::count_segments;
 
 /// A drive receives columns while its fill is this far below the mean.
 const MAX_FILL_DEFICIT: f64 = 0.15;

@@ -15,8 +15,8 @@ use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::RpcClient;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::leader::{VoterPlanner, create_refusal};
-use crate::messages::{InitializeMap, InspectNode, NodeInspection};
+use crate::leader::VoterPlanner;
+use crate::messages::{InitializeMap, InspectNode, NodeInspection, create_refusal};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const CREATION_TIMEOUT: Duration = Duration::from_secs(60);

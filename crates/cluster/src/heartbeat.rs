@@ -11,9 +11,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::context::Context;
 use crate::leader::count_replicas;
 use crate::messages::{Heartbeat, NodeReport};
-use crate::service::Context;
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
 /// A smaller fraction of a drive's available zones waits for the next periodic heartbeat.

@@ -5,18 +5,17 @@
 
 mod bootstrap;
 mod config;
+mod context;
 mod heartbeat;
 mod leader;
 mod messages;
 mod reachability;
 mod service;
 mod state;
-mod upgrade;
 
 pub use bootstrap::create_cluster;
 pub use config::ClusterConfig;
-pub use leader::{VoterPlanner, list_groups};
+pub use leader::{VoterPlanner, fetch_node_versions, list_groups};
 pub use messages::{InspectNode, NodeReport};
 pub use service::ClusterService;
 pub use state::{decode_map_snapshot, encode_map_snapshot};
-pub use upgrade::fetch_node_versions;

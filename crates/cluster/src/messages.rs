@@ -6,7 +6,7 @@ use shinglefs_protocol::cluster::{
 };
 use shinglefs_protocol::cluster_update::{ClusterUpdate, TableVersion};
 use shinglefs_protocol::drive::{DriveReport, DriveSlot};
-use shinglefs_protocol::{Address, ClusterId, GroupId, NodeId, define_requests};
+use shinglefs_protocol::{Address, ClusterId, Error, GroupId, NodeId, define_requests};
 
 /// What the other layers of a node contribute to its heartbeat.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -85,4 +85,8 @@ define_requests! {
     311: AnnounceLeader => Option<LeaderHint>, Node, Control;
     312: InspectNode => NodeInspection, Admin, Control;
     313: InitializeMap => bool, Admin, Control;
+}
+
+pub(crate) fn create_refusal(reason: String) -> Error {
+    Error::InvalidRequest { reason }
 }

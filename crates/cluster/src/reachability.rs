@@ -17,7 +17,7 @@ use shinglefs_protocol::cluster::NodeLiveness;
 use shinglefs_protocol::{Address, NodeId};
 use tokio::time::sleep;
 
-use crate::service::Context;
+use crate::context::Context;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Two of them may have failed.

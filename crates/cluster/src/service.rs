@@ -12,19 +12,20 @@ use shinglefs_protocol::cluster::{
 use shinglefs_protocol::cluster_update::{
     ClusterUpdate, GetClusterUsage, UsageUpdate, WatchCluster,
 };
-use shinglefs_protocol::{Error, GroupId, Request, Result};
-use shinglefs_replication::{GroupSet, ReplicaHost, StateMachine};
+use shinglefs_protocol::{GroupId, Request, Result};
+use shinglefs_replication::{ReplicaHost, StateMachine};
 use shinglefs_routing::{
     ClusterClient, GetCurrentMap, LeaderWatch, WATCH_HOLD_TIME, WaitForLeader,
 };
 use shinglefs_rpc::{Router, RpcClient};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
-use crate::leader::{self, Monitor};
+use crate::context::Context;
+use crate::leader;
 use crate::messages::{
-    AnnounceLeader, Heartbeat, InitializeMap, InspectNode, NodeIdentity, NodeInspection, NodeReport,
+    AnnounceLeader, Heartbeat, InitializeMap, InspectNode, NodeInspection, NodeReport,
 };
 use crate::state::MapState;
 use crate::{ClusterConfig, heartbeat, reachability};
@@ -32,43 +33,7 @@ use crate::{ClusterConfig, heartbeat, reachability};
 /// A node that has not heard from the map leader for this long sends its mounts to other nodes.
 const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// What the tasks and the handlers of a node share.
-pub(crate) struct Context {
-    pub config: ClusterConfig,
-    pub host: Arc<ReplicaHost>,
-    pub groups: Arc<GroupSet<MapState>>,
-    pub client: ClusterClient,
-    pub last_reply_time: Mutex<Option<Instant>>,
-    /// `Some` while this node leads an initialized cluster map.
-    pub monitor: Mutex<Option<Monitor>>,
-    /// Held from an administrative request's safety check until its commit.
-    pub admin_lock: tokio::sync::Mutex<()>,
-    leader_watch: LeaderWatch,
-}
-
 impl Context {
-    pub fn get_identity(&self) -> NodeIdentity {
-        NodeIdentity {
-            cluster: self.config.cluster,
-            node: self.config.node,
-            address: self.config.address.clone(),
-            rack: self.config.rack.clone(),
-        }
-    }
-
-    /// Fails with `NotLeader` unless this node leads the cluster map.
-    pub fn with_monitor<T>(
-        &self,
-        operation: impl FnOnce(&mut Monitor, Instant) -> Result<T>,
-    ) -> Result<T> {
-        let mut monitor = self.monitor.lock();
-        let monitor = monitor.as_mut().ok_or(Error::NotLeader {
-            group: GroupId::ClusterMap,
-            leader: None,
-        })?;
-        operation(monitor, Instant::now())
-    }
-
     fn find_leader(&self, group: GroupId) -> Option<LeaderHint> {
         let mut statuses = self.host.list_statuses().into_iter();
         let Some(status) = statuses.find(|status| status.group == group && status.leader.is_some())
@@ -291,7 +256,7 @@ impl ClusterService {
         self.add_route(router, |context, _: GetClusterStatus| {
             context.with_monitor(|monitor, now| monitor.get_status(now))
         });
-        crate::upgrade::register_routes(self.context.clone(), router);
+        leader::register_upgrade_routes(self.context.clone(), router);
         let context = self.context.clone();
         router.add(move |request: WatchCluster| context.clone().watch_cluster(request));
         let context = self.context.clone();

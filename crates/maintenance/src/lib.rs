@@ -9,6 +9,7 @@
 //! - A zone is reset only on a shard's committed state, never on a timeout (I8).
 //! - A segment with more than two unreadable columns is left as it is until its drives return.
 
+mod config;
 mod drive;
 mod fsck;
 mod health;
@@ -21,12 +22,13 @@ mod service;
 mod trash;
 mod worker;
 
+pub use config::MaintenanceConfig;
 pub use fsck::{CopyFile, FsckReport, ReportChange, check_filesystem, repair_namespace};
 pub use health::has_unreported_degradation;
 pub use query::{list_columns, list_segments};
 pub use quotas::{change_quota, fetch_quota_report};
 pub use removals::Omission;
-pub use service::{MaintenanceConfig, MaintenanceService};
+pub use service::MaintenanceService;
 pub use trash::{
     RestoreRequest, RestoreSummary, describe_trash, has_removed_directory, list_trash, purge_trash,
     restore_path,

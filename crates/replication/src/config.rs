@@ -6,8 +6,7 @@ use std::time::Duration;
 use openraft::SnapshotPolicy;
 use shinglefs_protocol::{Error, GroupId, Result};
 
-use crate::rejoin::CommitMarks;
-use crate::store::MarkStorage;
+use crate::rejoin::{CommitMarks, MarkStorage};
 
 /// Exceeds the flush of a full write cache, and an election.
 pub(crate) const MIN_REPORTED_STALL_DURATION: Duration = Duration::from_secs(4);

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use shinglefs_protocol::cluster::DelayCause;
 use tokio::time::{Instant, sleep};
 
-use crate::host::HostContext;
+use crate::context::HostContext;
 
 /// Ten commits of a hard disk, and more than a transfer of leadership takes.
 pub(crate) const SLOW_DELAY: Duration = Duration::from_millis(50);

@@ -11,7 +11,8 @@ use shinglefs_zone::{IDLE_PROBE_INTERVAL, LABEL_ZONE, ZonedDevice};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::host::{HostContext, ReplicaHost};
+use crate::context::HostContext;
+use crate::host::ReplicaHost;
 use crate::store::{Store, StoreError};
 use crate::types::NULL_REPLICA;
 
@@ -26,11 +27,16 @@ pub(crate) async fn supervise_drive(
     mut writer: AbortOnDropHandle<()>,
 ) {
     let mut delay = IDLE_PROBE_INTERVAL;
+    let request_snapshot = |group| {
+        if let Some(replica) = host.upgrade().and_then(|host| host.find_replica(group)) {
+            replica.snapshot_request.notify_one();
+        }
+    };
     loop {
         tokio::select! {
             biased;
             _ = writer => {}
-            () = context.scrubber.run_passes(&context, host.clone()) => {}
+            () = context.scrubber.run_passes(&context, request_snapshot) => {}
             () = context.delays.take_samples(&context) => {}
         }
         let store;

@@ -10,7 +10,8 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::messages::Readiness;
 use crate::replica::{Replica, convert_raft_error};
-use crate::types::{Raft, ReplicaId};
+use crate::state_machine::Raft;
+use crate::types::ReplicaId;
 
 /// A turn is this fraction of the lease. It covers a round trip, and the spread of the leases' ends.
 const TURN_DIVISOR: u32 = 20;

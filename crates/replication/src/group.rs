@@ -20,8 +20,8 @@ use crate::comparison::Verification;
 use crate::config::MIN_REPORTED_STALL_DURATION;
 use crate::proposals::ProposalQueue;
 use crate::replica::{Replica, convert_raft_error};
-use crate::state_machine::{ErasedState, RaftAdapter, StateMachine};
-use crate::types::{EncodedCommand, Member, Raft};
+use crate::state_machine::{ErasedState, Raft, RaftAdapter, StateMachine};
+use crate::types::{EncodedCommand, Member};
 
 /// Charged to each proposal in addition to its command.
 const PROPOSAL_OVERHEAD_BYTES: u64 = 256;
@@ -97,7 +97,7 @@ impl Replica {
             learners: list_nodes(membership.non_write_voter_ids().collect()),
             log_bytes,
             snapshot_bytes,
-            is_recovering: raft.is_none() || self.floor.lock().is_some(),
+            is_recovering: raft.is_none() || self.min_state.lock().is_some(),
             is_out_of_space: self.is_out_of_space.load(Ordering::Relaxed),
             stall_duration: Some(self.progress_time.lock().elapsed())
                 .filter(|duration| *duration >= MIN_REPORTED_STALL_DURATION)

@@ -11,107 +11,29 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{ClusterMap, DelayCause, MetadataDriveFault};
 use shinglefs_protocol::worker::ScrubStatus;
 use shinglefs_protocol::{Address, Error, GroupId, NodeId, Request, Result};
 use shinglefs_rpc::{Router, RpcClient};
 use shinglefs_zone::ZonedDevice;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::{MIN_REPORTED_STALL_DURATION, ReplicationConfig};
-use crate::delay::DelayMonitor;
-use crate::directory::PeerDirectory;
+use crate::context::HostContext;
 use crate::drive_supervisor::supervise_drive;
 use crate::group::{GroupRegistry, GroupSet, GroupStatus};
 use crate::messages::{
     CreateReplica, Envelope, InitializeGroup, MeasureRoundTrip, PollReplica, PollReply,
     SnapshotStep,
 };
-use crate::replacement::Candidate;
 use crate::replica::Replica;
-use crate::scrub::Scrubber;
 use crate::state_machine::{ErasedState, StateMachine};
 use crate::store::{NodeRecord, SnapshotFile, Store, StoreError, Tombstones};
 use crate::supervisor::run_replica;
-use crate::types::{NULL_REPLICA, ReplicaId, SnapshotMeta};
-
-/// Each digest of a state occupies a core.
-const MAX_CONCURRENT_DIGEST_COUNT: usize = 2;
-
-/// What all replicas of a node share.
-pub(crate) struct HostContext {
-    pub node: NodeId,
-    pub address: Address,
-    pub rpc: RpcClient,
-    pub environment: Environment,
-    pub config: ReplicationConfig,
-    pub store: Arc<Store>,
-    pub candidates: Mutex<Arc<BTreeMap<NodeId, Candidate>>>,
-    pub directory: Mutex<PeerDirectory>,
-    pub proposal_bytes: Semaphore,
-    pub digest_permits: Semaphore,
-    pub scrubber: Scrubber,
-    pub delays: DelayMonitor,
-}
-
-impl HostContext {
-    pub fn new(
-        node: NodeId,
-        address: Address,
-        rpc: RpcClient,
-        environment: Environment,
-        config: ReplicationConfig,
-        store: Arc<Store>,
-    ) -> Arc<Self> {
-        Arc::new(Self {
-            node,
-            address,
-            rpc,
-            environment,
-            config,
-            proposal_bytes: Semaphore::new(store.in_flight_limit_bytes as usize),
-            digest_permits: Semaphore::new(MAX_CONCURRENT_DIGEST_COUNT),
-            store,
-            candidates: Mutex::default(),
-            directory: Mutex::default(),
-            scrubber: Scrubber::default(),
-            delays: DelayMonitor::new(),
-        })
-    }
-
-    /// Fails if a request for `node` has reached another node at its address.
-    pub fn check_node(&self, node: NodeId) -> Result<()> {
-        if node == self.node {
-            return Ok(());
-        }
-        Err(Error::InvalidRequest {
-            reason: format!("{} is {}, expected {node}", self.address, self.node),
-        })
-    }
-
-    pub fn choose_candidate_address(&self) -> Option<Address> {
-        let candidates = self.candidates.lock();
-        let index = self
-            .environment
-            .generate_u64()
-            .checked_rem(candidates.len() as u64)?;
-        candidates
-            .values()
-            .nth(index as usize)
-            .map(|candidate| candidate.address.clone())
-    }
-
-    /// Stops all replicas if `error` comes from the drive. Returns `error`.
-    pub fn stop_on_drive_failure(&self, error: StoreError) -> StoreError {
-        if matches!(error, StoreError::Device(_)) {
-            self.store.stop(error.clone());
-        }
-        error
-    }
-}
+use crate::types::{Candidate, NULL_REPLICA, ReplicaId, SnapshotMeta};
 
 type SupervisedReplica = (Arc<Replica>, AbortOnDropHandle<()>);
 type Service = (fn(GroupId) -> bool, Arc<dyn GroupRegistry>);
@@ -370,6 +292,19 @@ impl ReplicaHost {
             .read()
             .get(&group)
             .map(|(replica, _)| replica.clone())
+    }
+
+    /// Drops the commit marks of replicas that the node no longer has.
+    pub fn prune_commit_marks(&self) {
+        let context = self.get_context();
+        if let Some(marks) =
+            (context.config.commit_marks.as_ref()).filter(|marks| !marks.is_empty())
+        {
+            marks.retain_replicas(|replica| {
+                let result = context.store.read_log(replica, |_| ());
+                !matches!(result, Err(StoreError::DeletedReplica(_)))
+            });
+        }
     }
 
     fn find_target<B>(&self, envelope: &Envelope<B>) -> Result<Option<Arc<Replica>>> {

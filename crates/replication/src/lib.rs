@@ -8,13 +8,13 @@ mod bootstrap;
 mod comparison;
 mod config;
 mod contacts;
+mod context;
 mod delay;
 mod directory;
 mod drive_supervisor;
 mod election;
 mod group;
 mod host;
-mod mark_file;
 mod messages;
 mod network;
 mod preservation;
@@ -37,16 +37,10 @@ pub use comparison::Verification;
 pub use config::ReplicationConfig;
 pub use group::{Group, GroupSet, GroupStatus};
 pub use host::ReplicaHost;
-pub use mark_file::MarkFile;
-pub use rejoin::{CommitMarks, Mark, MarkCoverage};
-pub use replacement::Candidate;
+pub use rejoin::{CommitMarks, Mark, MarkBuffer, MarkCoverage, MarkFile, MarkStorage};
 pub use restore::{
-    LogPosition, RESTORE_TERM_MARGIN, ReplicaSummary, RestoredState, StoredReplica,
-    is_term_superseded,
+    RESTORE_TERM_MARGIN, ReplicaSummary, RestoredState, StoredReplica, is_term_superseded,
 };
 pub use state_machine::StateMachine;
-pub use store::{
-    FilesystemRecord, MarkBuffer, MarkStorage, MemberList, NodeRecord, PlanSummary,
-    merge_revoked_serials,
-};
-pub use types::{Member, ReplicaId, VOTER_COUNT};
+pub use store::{FilesystemRecord, MemberList, NodeRecord, PlanSummary, merge_revoked_serials};
+pub use types::{Candidate, LogPosition, Member, ReplicaId, VOTER_COUNT};

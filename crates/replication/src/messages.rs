@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, GroupId, NodeId, define_requests};
 
 use crate::comparison::Verification;
-use crate::rejoin::{CommitMark, Evidence};
-use crate::store::{Generation, Generations, Tombstones};
+use crate::rejoin::{CommitMark, Evidence, Generation, Generations};
+use crate::store::Tombstones;
 use crate::types::{LogId, Member, RaftTypes, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
 /// A message to one replica. The response is `None` if the node does not have that replica.

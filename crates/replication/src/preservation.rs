@@ -15,9 +15,9 @@ use tokio::time::{Duration, sleep};
 use crate::comparison::Verification;
 use crate::contacts::PeerHealth;
 use crate::replica::{Replica, convert_raft_error};
-use crate::state_machine::RaftAdapter;
+use crate::state_machine::{Raft, RaftAdapter};
 use crate::store::{PreservedState, ReplicaLog};
-use crate::types::{Member, Raft};
+use crate::types::Member;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 

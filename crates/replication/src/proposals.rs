@@ -14,7 +14,8 @@ use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::replica::Replica;
-use crate::types::{EncodedCommand, Raft};
+use crate::state_machine::Raft;
+use crate::types::EncodedCommand;
 
 /// Up to this many batches are appended at once. A delay would make serial callers miss a flush.
 const MAX_UNPACED_BATCH_COUNT: usize = 8;

@@ -14,29 +14,13 @@ use tokio::time::{Instant, sleep};
 use crate::bootstrap::create_replica;
 use crate::contacts::PeerHealth;
 use crate::replica::{Replica, convert_raft_error};
-use crate::types::{Member, Membership, Raft, ReplicaId, VOTER_COUNT};
+use crate::state_machine::Raft;
+use crate::types::{Candidate, Member, Membership, ReplicaId, VOTER_COUNT};
 
 /// A node that has just restarted responds shortly before it is reported as available.
 const DRAIN_DELAY: Duration = Duration::from_secs(10);
 /// How long a learner may be silent or full before another node is tried.
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A node that may host a replica.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Candidate {
-    pub node: NodeId,
-    pub address: Address,
-    pub rack: Option<String>,
-    /// Up and not draining.
-    pub is_available: bool,
-    /// The node's voters stay in their groups however long it is down.
-    pub is_in_maintenance: bool,
-    /// By an operator's command. The node's divergent voters are then kept only while they respond.
-    pub is_draining: bool,
-    /// The node is unavailable only because the balancer moves voters away from it.
-    pub is_evicted: bool,
-    pub replica_count: usize,
-}
 
 struct Replacer<'a> {
     replica: &'a Replica,

@@ -13,17 +13,16 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Duration, Instant, timeout};
 
 use crate::contacts::Contacts;
+use crate::context::HostContext;
 use crate::election::ElectionTimer;
-use crate::host::HostContext;
 use crate::messages::{Append, AppendReply, PollReplica, ReplicaReport, RequestVote};
-use crate::rejoin::{ApplyGate, Floor};
+use crate::rejoin::{ApplyGate, Generations, MinState};
 use crate::slow_commits::CommitHistory;
 use crate::snapshots::IncomingSnapshot;
-use crate::state_machine::RaftAdapter;
-use crate::store::{Generations, RaftLog, StoreError};
+use crate::state_machine::{Raft, RaftAdapter};
+use crate::store::{RaftLog, StoreError};
 use crate::types::{
-    LogId, Member, Membership, Raft, RaftTypes, ReplicaId, Vote, create_membership,
-    get_entry_size_bytes,
+    LogId, Member, Membership, RaftTypes, ReplicaId, Vote, create_membership, get_entry_size_bytes,
 };
 
 pub(crate) struct Replica {
@@ -37,7 +36,7 @@ pub(crate) struct Replica {
     /// `Some` while Raft runs. Raft references this replica, so the supervisor clears it on exit.
     pub running: RwLock<Option<(Raft, RaftAdapter)>>,
     /// `Some` until a restarted replica has caught up.
-    pub floor: Mutex<Option<Floor>>,
+    pub min_state: Mutex<Option<MinState>>,
     /// Whether the replica cannot rejoin without the answer of a silent node, however long that takes.
     pub is_blocked: AtomicBool,
     pub apply_gate: Arc<ApplyGate>,
@@ -84,7 +83,7 @@ impl Replica {
             is_restarted,
             incarnation: context.environment.generate_u64(),
             running: RwLock::default(),
-            floor: Mutex::default(),
+            min_state: Mutex::default(),
             is_blocked: AtomicBool::new(false),
             apply_gate: Arc::default(),
             commit_history: CommitHistory::default(),
@@ -144,9 +143,9 @@ impl Replica {
     }
 
     pub fn permits_candidate(&self, last_log_id: Option<LogId>) -> bool {
-        self.floor
+        self.min_state
             .lock()
-            .is_none_or(|floor| floor.permits_candidate(last_log_id))
+            .is_none_or(|min_state| min_state.permits_candidate(last_log_id))
     }
 
     fn check_candidate(&self, last_log_id: Option<LogId>) -> Result<()> {

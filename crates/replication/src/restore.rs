@@ -16,7 +16,8 @@ use crate::replica::{Replica, convert_raft_error};
 use crate::state_machine::{ErasedState, RaftAdapter};
 use crate::store::{SnapshotFile, StoreError};
 use crate::types::{
-    LogId, Member, ReplicaId, SnapshotMeta, StoredMembership, create_log_id, create_membership,
+    LogPosition, Member, ReplicaId, SnapshotMeta, StoredMembership, create_log_id,
+    create_membership,
 };
 
 /// A restored log starts at the index `term << RESTORED_INDEX_SHIFT`.
@@ -30,22 +31,6 @@ pub const RESTORE_TERM_MARGIN: u64 = 4096;
 /// of `term` is still safe to delete, because the leader was elected without it.
 pub fn is_term_superseded(term: u64, leader_term: u64) -> bool {
     term + RESTORE_TERM_MARGIN / 2 < leader_term
-}
-
-/// The last entry of a log or a state. The greater of two is the more recent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LogPosition {
-    pub term: u64,
-    pub index: u64,
-}
-
-impl LogPosition {
-    fn new(log_id: Option<LogId>) -> Self {
-        log_id.map_or_else(Self::default, |log_id| Self {
-            term: log_id.leader_id.term,
-            index: log_id.index,
-        })
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,16 +3,16 @@
 //! Only a restart reads the drive otherwise, so latent errors would surface on all nodes together
 //! after a power cut. Everything on the drive is also in memory, so repair needs no peer.
 
-use std::sync::Weak;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shinglefs_protocol::GroupId;
 use shinglefs_protocol::cluster::MetadataDriveFault;
 use shinglefs_protocol::worker::ScrubStatus;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::host::{HostContext, ReplicaHost};
+use crate::context::HostContext;
 use crate::store::StoreError;
 
 /// The delay of the pass that verifies a repair.
@@ -62,8 +62,8 @@ impl Scrubber {
             .then_some(MetadataDriveFault::DamagedLabel))
     }
 
-    /// Never returns.
-    pub async fn run_passes(&self, context: &HostContext, host: Weak<ReplicaHost>) {
+    /// Never returns. `request_snapshot` replaces the damaged snapshot of a group.
+    pub async fn run_passes(&self, context: &HostContext, request_snapshot: impl Fn(GroupId)) {
         let mut requests = self.request_count.subscribe();
         loop {
             let delay = match self.results.lock().is_damaged {
@@ -74,7 +74,7 @@ impl Scrubber {
             // An elapsed timeout is the periodic pass, not a failure.
             drop(timeout(delay, requests.wait_for(|&count| count > served_count)).await);
             let request_count = *requests.borrow();
-            if let Err(error) = self.run_pass(context, &host).await {
+            if let Err(error) = self.run_pass(context, &request_snapshot).await {
                 let error = context.stop_on_drive_failure(error);
                 tracing::warn!(%error, "cannot scrub the metadata drive");
             }
@@ -85,7 +85,7 @@ impl Scrubber {
     async fn run_pass(
         &self,
         context: &HostContext,
-        host: &Weak<ReplicaHost>,
+        request_snapshot: impl Fn(GroupId),
     ) -> Result<(), StoreError> {
         let store = &context.store;
         let previous_damage_count = self.results.lock().damage_count;
@@ -96,10 +96,9 @@ impl Scrubber {
         for (group, replica) in store.list_replicas() {
             if let Ok(Some((_, file))) = store.get_snapshot(replica)
                 && !self.record_result(file.verify_chunks().await?)
-                && let Some(replica) = host.upgrade().and_then(|host| host.find_replica(group))
             {
                 tracing::error!(%group, "the snapshot is damaged; writing it again");
-                replica.snapshot_request.notify_one();
+                request_snapshot(group);
             }
         }
         let is_label_damaged = !store.verify_labels().await?;

@@ -7,9 +7,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::replica::Replica;
+use crate::store::SLOW_COMMIT_DURATION;
 use crate::types::LogId;
 
-pub(crate) const SLOW_COMMIT_DURATION: Duration = Duration::from_millis(100);
 /// Covers a second of a leader that commits once a millisecond.
 const MAX_SAMPLE_COUNT: usize = 1024;
 /// The slow commits within this time after a logged one are only counted, so that delay adds no load.

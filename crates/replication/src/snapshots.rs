@@ -11,9 +11,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::messages::SnapshotStep;
 use crate::network::SNAPSHOT_STEP_TIMEOUT;
 use crate::replica::{Replica, convert_raft_error};
-use crate::state_machine::{ErasedState, RaftAdapter, Snapshot, SnapshotData};
+use crate::state_machine::{ErasedState, Raft, RaftAdapter, Snapshot, SnapshotData};
 use crate::store::{ReplicaLog, SnapshotWriter, StoreError};
-use crate::types::{Raft, Vote};
+use crate::types::Vote;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);

@@ -408,3 +408,5 @@ impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
             .expect("a snapshot was published"))
     }
 }
+
+pub(crate) type Raft = openraft::Raft<RaftTypes, RaftAdapter>;

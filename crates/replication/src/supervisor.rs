@@ -17,9 +17,9 @@ use crate::network::ConnectionFactory;
 use crate::rejoin::{RejoinDriver, wait_for_removal};
 use crate::replacement::replace_voters;
 use crate::replica::{Replica, convert_raft_error};
-use crate::state_machine::RaftAdapter;
+use crate::state_machine::{Raft, RaftAdapter};
 use crate::store::StoreError;
-use crate::types::{Metrics, NULL_REPLICA, Raft, SeededRuntime, Vote, create_log_id};
+use crate::types::{Metrics, NULL_REPLICA, SeededRuntime, Vote, create_log_id};
 
 /// Runs the replica. Returns true if it must be deleted, and false if it has stopped.
 pub(crate) async fn run_replica(replica: &Arc<Replica>, registry: &dyn GroupRegistry) -> bool {

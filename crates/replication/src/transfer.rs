@@ -37,7 +37,7 @@ impl Replica {
         let store = &self.context.store;
         if self.is_out_of_space.load(Ordering::Relaxed) || store.check_space(0).is_err() {
             Readiness::OutOfSpace
-        } else if self.is_divergent() || self.floor.lock().is_some() {
+        } else if self.is_divergent() || self.min_state.lock().is_some() {
             Readiness::Recovering
         } else if self.context.delays.is_unreachable() {
             Readiness::Unreachable

@@ -15,8 +15,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, NodeId};
 
-use crate::state_machine::RaftAdapter;
-
 /// Number of voters in a group, if the cluster has that many nodes.
 pub const VOTER_COUNT: usize = 5;
 
@@ -72,7 +70,6 @@ openraft::declare_raft_types!(
         AsyncRuntime = SeededRuntime,
 );
 
-pub(crate) type Raft = openraft::Raft<RaftTypes, RaftAdapter>;
 pub(crate) type Entry = alias::EntryOf<RaftTypes>;
 pub(crate) type LogId = alias::LogIdOf<RaftTypes>;
 pub(crate) type Membership = alias::MembershipOf<RaftTypes>;
@@ -99,4 +96,37 @@ pub(crate) fn get_entry_size_bytes(entry: &Entry) -> u64 {
         EntryPayload::Normal(command) => ENTRY_OVERHEAD_BYTES + command.0.len() as u64,
         EntryPayload::Blank | EntryPayload::Membership(_) => ENTRY_OVERHEAD_BYTES,
     }
+}
+
+/// The last entry of a log or a state. The greater of two is the more recent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl LogPosition {
+    pub(crate) fn new(log_id: Option<LogId>) -> Self {
+        log_id.map_or_else(Self::default, |log_id| Self {
+            term: log_id.leader_id.term,
+            index: log_id.index,
+        })
+    }
+}
+
+/// A node that may host a replica.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Candidate {
+    pub node: NodeId,
+    pub address: Address,
+    pub rack: Option<String>,
+    /// Up and not draining.
+    pub is_available: bool,
+    /// The node's voters stay in their groups however long it is down.
+    pub is_in_maintenance: bool,
+    /// By an operator's command. The node's divergent voters are then kept only while they respond.
+    pub is_draining: bool,
+    /// The node is unavailable only because the balancer moves voters away from it.
+    pub is_evicted: bool,
+    pub replica_count: usize,
 }

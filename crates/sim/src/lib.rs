@@ -8,6 +8,7 @@ mod cluster;
 pub mod crash_points;
 pub mod files;
 mod injector;
+pub mod kinds;
 mod liveness;
 pub mod main_job;
 mod node_faults;

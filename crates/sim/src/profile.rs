@@ -12,8 +12,7 @@ use shinglefs_client::ClientConfig;
 use shinglefs_zone::DeviceGeometry;
 
 use crate::ClusterOptions;
-use crate::injector::FaultKind;
-use crate::workload::WorkloadKind;
+use crate::kinds::{FaultKind, WorkloadKind};
 
 /// Lower seeds keep the profiles and schedules with which tests and the journal name them.
 pub const FIRST_EXTENDED_SEED: u64 = 10_000_000;

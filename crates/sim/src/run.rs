@@ -12,9 +12,10 @@ use tracing::Level;
 use crate::Cluster;
 use crate::audit::Auditor;
 use crate::injector::Injector;
+use crate::kinds::WorkloadKind;
 use crate::profile::{FIRST_EXTENDED_SEED, Profile};
 use crate::workload::probe::MAX_STALL;
-use crate::workload::{Model, WorkloadKind, remove_tree};
+use crate::workload::{Model, remove_tree};
 
 /// The result of a seed that passed.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 //!
 //! Every persistent byte of a cluster passes through [`ZonedDevice`] (I1).
 
+mod block_device;
 mod device;
 mod dispatch;
 mod emulator;
@@ -11,6 +12,7 @@ mod linux;
 mod open;
 pub mod record;
 
+pub use block_device::SIGNATURE_AREA_BYTES;
 pub use device::{
     DEFAULT_MAX_OPEN_ZONE_COUNT, DeviceGeometry, DeviceStatistics, ZoneCondition, ZoneReport,
     ZonedDevice,
@@ -23,5 +25,5 @@ pub use label::{
     read_label,
 };
 pub use linux::{erase_conventional_zones, read_hardware};
-pub use open::{OpenedDevice, SIGNATURE_AREA_BYTES, open_device};
+pub use open::{OpenedDevice, open_device};
 pub use shinglefs_protocol::ZoneId;

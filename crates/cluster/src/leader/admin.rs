@@ -19,9 +19,10 @@ use shinglefs_routing::ClusterClient;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::balance::is_active;
-use super::{Monitor, commit_changes, create_refusal};
+use super::{Monitor, commit_changes};
 use crate::bootstrap::check_replica_limits;
-use crate::service::Context;
+use crate::context::Context;
+use crate::messages::create_refusal;
 use crate::state::{MapChange, MapState};
 
 const SHARD_QUERY_TIMEOUT: Duration = Duration::from_secs(4);

@@ -13,13 +13,14 @@ mod rate_limits;
 mod rebuilds;
 mod shards;
 mod status;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::{AdminAction, LeaderHint};
 use shinglefs_protocol::version::VersionRange;
-use shinglefs_protocol::{Address, Error, GroupId, Result};
+use shinglefs_protocol::{Address, GroupId, Result};
 use shinglefs_replication::Group;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -28,17 +29,15 @@ pub(crate) use admin::change_cluster;
 pub(crate) use balance::count_replicas;
 pub use balance::{VoterPlanner, list_groups};
 pub(crate) use monitor::Monitor;
+pub use upgrade::fetch_node_versions;
+use upgrade::find_required_activation;
+pub(crate) use upgrade::register_upgrade_routes;
 
-use crate::messages::{AnnounceLeader, InitializeMap};
-use crate::service::Context;
+use crate::context::Context;
+use crate::messages::{AnnounceLeader, InitializeMap, create_refusal};
 use crate::state::{MapChange, MapState};
-use crate::upgrade::find_required_activation;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
-
-pub(crate) fn create_refusal(reason: String) -> Error {
-    Error::InvalidRequest { reason }
-}
 
 pub(crate) async fn follow_leadership(context: Arc<Context>) {
     let mut replica_changes = context.groups.subscribe();

@@ -26,13 +26,12 @@ use super::balance::{
     Eviction, LeaderTransfer, VoterPlanner, choose_eviction, choose_leader_transfer, is_active,
     list_groups,
 };
-use super::create_refusal;
 use super::flapping::OutageSeries;
 use super::mounts::MountTable;
 use super::publisher::UsagePublisher;
 use super::rebuilds::RebuildTracker;
 use crate::ClusterConfig;
-use crate::messages::{Heartbeat, HeartbeatReply, NodeIdentity};
+use crate::messages::{Heartbeat, HeartbeatReply, NodeIdentity, create_refusal};
 use crate::state::MapChange;
 
 /// About 20 times what an update of the summary takes.

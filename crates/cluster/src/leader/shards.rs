@@ -11,7 +11,7 @@ use shinglefs_replication::{
 };
 
 use super::commit_changes;
-use crate::service::Context;
+use crate::context::Context;
 use crate::state::{MapChange, MapState};
 
 const MAX_BATCH_SHARD_COUNT: usize = 64;

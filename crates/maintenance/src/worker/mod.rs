@@ -16,8 +16,10 @@ use shinglefs_routing::ClusterClient;
 use shinglefs_segment::SegmentReader;
 use shinglefs_session::Sessions;
 
-use crate::MaintenanceConfig;
 use budget::{BandwidthBudget, MemoryBudget};
+
+use crate::config::MaintenanceConfig;
+
 pub use salvage::{is_parity_wrong, retry_lost_blocks};
 
 /// A task fails when one read, write or commit takes this long.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::delegates::Delegates;
-use crate::store::Generation;
+use super::freshness::Generation;
 use crate::types::{LogId, ReplicaId, create_log_id};
 
 /// How many of the node's stored marks are in memory.

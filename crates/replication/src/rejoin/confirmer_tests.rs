@@ -12,8 +12,7 @@ use super::CommitMark;
 use super::confirmer::{Confirmer, Replication, Target};
 use super::delegates::{Delegates, MARK_COPY_COUNT};
 use super::quorum::Progress;
-use crate::Candidate;
-use crate::types::{LogId, ReplicaId, create_log_id};
+use crate::types::{Candidate, LogId, ReplicaId, create_log_id};
 
 /// What the drives hold.
 #[derive(Default)]

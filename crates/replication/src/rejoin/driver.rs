@@ -6,9 +6,8 @@ use std::sync::atomic::Ordering;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::poll::Poller;
-use super::rules::{Evidence, Floor};
+use super::rules::{Evidence, MinState};
 use super::state::{Answer, Decision, Rejoin, Round};
-use crate::host::ReplicaHost;
 use crate::replica::Replica;
 use crate::store::StoreError;
 use crate::types::{NULL_REPLICA, Vote};
@@ -54,21 +53,6 @@ impl Replica {
     }
 }
 
-impl ReplicaHost {
-    /// Drops the commit marks of replicas that the node no longer has.
-    pub fn prune_commit_marks(&self) {
-        let context = self.get_context();
-        if let Some(marks) =
-            (context.config.commit_marks.as_ref()).filter(|marks| !marks.is_empty())
-        {
-            marks.retain_replicas(|replica| {
-                let result = context.store.read_log(replica, |_| ());
-                !matches!(result, Err(StoreError::DeletedReplica(_)))
-            });
-        }
-    }
-}
-
 pub(crate) struct RejoinDriver<'a> {
     replica: &'a Replica,
     state: Rejoin,
@@ -94,9 +78,9 @@ impl<'a> RejoinDriver<'a> {
         let Replica {
             context, member, ..
         } = self.replica;
-        let floor = loop {
-            if let Some(floor) = self.run_round().await? {
-                break floor;
+        let min_state = loop {
+            if let Some(min_state) = self.run_round().await? {
+                break min_state;
             }
             if self.poller.membership.voter_ids().next().is_none() {
                 let mut hint = self.replica.membership_hint.subscribe();
@@ -107,15 +91,15 @@ impl<'a> RejoinDriver<'a> {
             }
             sleep(context.config.get_heartbeat_interval()).await;
         };
-        *self.replica.floor.lock() = Some(floor);
+        *self.replica.min_state.lock() = Some(min_state);
         let vote = context
             .store
             .read_log(member.replica, |log| log.get_header().vote)?;
-        let is_term_lost = floor.term > vote.map_or(0, |vote| vote.leader_id.term);
+        let is_term_lost = min_state.term > vote.map_or(0, |vote| vote.leader_id.term);
         if is_term_lost {
             context
                 .store
-                .save_vote(member.replica, Vote::new(floor.term, NULL_REPLICA))
+                .save_vote(member.replica, Vote::new(min_state.term, NULL_REPLICA))
                 .await?;
         }
         // openraft renews a leader's lease only from that leader's committed vote, which may be lost.
@@ -125,8 +109,8 @@ impl<'a> RejoinDriver<'a> {
         Ok(())
     }
 
-    /// Waits until the log reaches the floor. Polling continues, because the peer that set the
-    /// floor can fail before it replicates its uncommitted entries.
+    /// Waits until the log reaches the minimum state. Polling continues, because the peer that set the
+    /// minimum state can fail before it replicates its uncommitted entries.
     pub async fn wait_for_catch_up(&mut self) -> Result<(), StoreError> {
         let replica = self.replica;
         while !replica.permits_candidate(replica.log.get_last_log_id()?) {
@@ -134,19 +118,19 @@ impl<'a> RejoinDriver<'a> {
             if !replica.permits_candidate(replica.log.get_last_log_id()?)
                 && replica.contacts.lock().leader_contact_time.elapsed()
                     > replica.context.config.get_response_timeout()
-                && let Some(floor) = self.run_round().await?
+                && let Some(min_state) = self.run_round().await?
             {
-                *replica.floor.lock() = Some(floor);
+                *replica.min_state.lock() = Some(min_state);
             }
         }
         replica.is_blocked.store(false, Ordering::Relaxed);
         let store = &replica.context.store;
         store.mark_as_current(replica.member.replica).await?;
-        *replica.floor.lock() = None;
+        *replica.min_state.lock() = None;
         Ok(())
     }
 
-    async fn run_round(&mut self) -> Result<Option<Floor>, StoreError> {
+    async fn run_round(&mut self) -> Result<Option<MinState>, StoreError> {
         let replica = self.replica;
         let (store, id, group) = (
             &replica.context.store,
@@ -232,7 +216,7 @@ impl<'a> RejoinDriver<'a> {
             tracing::warn!(%group, ?silent_peers, ?evidence, ?last_log_id, ?delegated_marks, "the voters that answer may lack an acknowledged change; {action}");
         }
         Ok(match decision {
-            Decision::Start(floor) => Some(floor),
+            Decision::Start(min_state) => Some(min_state),
             Decision::PollAgain | Decision::Blocked => None,
         })
     }

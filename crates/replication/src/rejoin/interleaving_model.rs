@@ -1,4 +1,4 @@
-//! An exhaustive check of [`Poll::compute_floor`] in a model of a five-voter group.
+//! An exhaustive check of [`Poll::compute_min_state`] in a model of a five-voter group.
 //!
 //! The model has two terms. Each leader appends one entry, so a log is a set of terms. An RPC is one
 //! step, but a round of polling is not. Node 0 returns with an old drive, and node 1 is the second
@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stateright::{Checker, Model, Property};
 
-use super::rules::{Evidence, Floor, Freshness, Poll, PollResult, WitnessResult};
+use super::freshness::Freshness;
+use super::rules::{Evidence, MinState, Poll, PollResult, WitnessResult};
 use crate::types::{LogId, create_log_id};
 
 const NODE_COUNT: usize = 5;
@@ -83,7 +84,7 @@ struct Node {
     /// Bit `t` is the entry of term `t`.
     log: u8,
     role: Role,
-    floor: Floor,
+    min_state: MinState,
     has_failed: bool,
 }
 
@@ -175,7 +176,7 @@ impl GroupModel {
         (voter.is_running()
             && voter.term < candidate.term
             && last_log_id >= get_last_log_id(voter.log)
-            && voter.floor.permits_candidate(last_log_id))
+            && voter.min_state.permits_candidate(last_log_id))
         .then_some(())?;
         state.nodes[voter_index] = Node {
             term: candidate.term,
@@ -316,17 +317,20 @@ impl GroupModel {
             results: poll_results,
             witnesses: WitnessResult::Answered,
         };
-        let floor = poll.compute_floor(round.has_term_timeout_elapsed)?;
+        let min_state = poll.compute_min_state(round.has_term_timeout_elapsed)?;
         state.nodes[index] = Node {
             term: if self.includes_rule(Omission::TermAdoption) {
-                floor.term as u8
+                min_state.term as u8
             } else {
                 node.term
             },
-            floor: if self.includes_rule(Omission::LogFloor) {
-                Floor { term: 0, ..floor }
+            min_state: if self.includes_rule(Omission::LogFloor) {
+                MinState {
+                    term: 0,
+                    ..min_state
+                }
             } else {
-                Floor::default()
+                MinState::default()
             },
             role: Role::Follower,
             ..node
@@ -367,7 +371,7 @@ impl Model for GroupModel {
             if node.is_running()
                 && node.term < MAX_TERM
                 && state.campaign_count < MAX_CAMPAIGN_COUNT
-                && node.floor.permits_candidate(get_last_log_id(node.log))
+                && node.min_state.permits_candidate(get_last_log_id(node.log))
             {
                 actions.push(Action::Campaign(index));
             }

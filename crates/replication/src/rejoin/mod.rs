@@ -11,18 +11,23 @@
 //! | Commit mark | The node's data drives, or the logs of the delegates that those name | That an entry was committed which only a bare majority held |
 //!
 //! `rules`, `state`, `quorum` and `confirmer` do no I/O, and the two models check the first three.
-//! `driver`, `poll` and
-//! `confirmation` perform their actions. journal/lost-state.md gives the reason for each condition.
+//! `driver`, `poll`, `confirmation` and `delegate_calls` perform their actions. The store's `mark`,
+//! `generations` and `delegated_marks` only persist the evidence. journal/lost-state.md gives the reason
+//! for each condition.
 
+mod apply_gate;
 mod commit_marks;
 mod confirmation;
 mod confirmer;
 #[cfg(test)]
 mod confirmer_tests;
+mod delegate_calls;
 mod delegates;
 mod driver;
+mod freshness;
 #[cfg(test)]
 mod interleaving_model;
+mod mark_file;
 mod poll;
 #[cfg(test)]
 mod power_cut_model;
@@ -30,9 +35,11 @@ mod quorum;
 mod rules;
 mod state;
 
+pub(crate) use apply_gate::ApplyGate;
 pub(crate) use commit_marks::CommitMark;
 pub use commit_marks::{CommitMarks, Mark, MarkCoverage};
-pub(crate) use confirmation::ApplyGate;
 pub(crate) use driver::RejoinDriver;
+pub(crate) use freshness::{Freshness, Generation, Generations};
+pub use mark_file::{MarkBuffer, MarkFile, MarkStorage};
 pub(crate) use poll::{poll_replica, wait_for_removal};
-pub(crate) use rules::{Evidence, Floor, Freshness};
+pub(crate) use rules::{Evidence, MinState};

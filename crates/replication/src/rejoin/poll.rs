@@ -9,10 +9,12 @@ use shinglefs_protocol::{Address, GroupId, Result};
 use shinglefs_rpc::RpcClient;
 use tokio::time::{Instant, sleep};
 
+use super::freshness::Generation;
 use crate::messages::{PollReplica, PollReply, ReplicaReport};
 use crate::replica::Replica;
-use crate::store::{Generation, StoreError, Tombstone};
-use crate::types::{LogId, Member, Membership, Raft, ReplicaId, StoredMembership};
+use crate::state_machine::Raft;
+use crate::store::{StoreError, Tombstone};
+use crate::types::{LogId, Member, Membership, ReplicaId, StoredMembership};
 
 pub(crate) async fn poll_replica(
     rpc: &RpcClient,

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
+use super::freshness::{Freshness, Generation};
 use super::quorum::{Progress, find_confirmed_entry};
 use super::state::{Answer, Decision, Rejoin, Round};
-use super::{CommitMark, Evidence, Floor, Freshness, MarkCoverage};
+use super::{CommitMark, Evidence, MarkCoverage, MinState};
 use crate::ReplicationConfig;
 use crate::messages::ReplicaReport;
-use crate::store::Generation;
 use crate::types::{LogId, create_log_id};
 
 const NODE_COUNT: usize = 5;
@@ -65,7 +65,7 @@ struct Node {
     has_entry: bool,
     has_mark: bool,
     /// `Some` once it has rejoined.
-    floor: Option<Floor>,
+    min_state: Option<MinState>,
 }
 
 impl Node {
@@ -269,14 +269,14 @@ impl Model for PowerCutModel {
             Action::Rejoin(index) => {
                 let node = state.nodes[index];
                 let is_absent = matches!(node.fault, Some(Fault::Silent | Fault::BlankDrive));
-                (!is_absent && node.floor.is_none()).then_some(())?;
+                (!is_absent && node.min_state.is_none()).then_some(())?;
                 match state.run_rejoin(index) {
-                    Decision::Start(mut floor) => {
-                        if self.0 == Some(Omission::TermSkip) && floor.term > ENTRY_TERM {
-                            floor.term = 1;
+                    Decision::Start(mut min_state) => {
+                        if self.0 == Some(Omission::TermSkip) && min_state.term > ENTRY_TERM {
+                            min_state.term = 1;
                         }
-                        state.nodes[index].term = node.term.max(floor.term);
-                        state.nodes[index].floor = Some(floor);
+                        state.nodes[index].term = node.term.max(min_state.term);
+                        state.nodes[index].min_state = Some(min_state);
                     }
                     _ => state.is_start_refused = true,
                 }
@@ -286,8 +286,8 @@ impl Model for PowerCutModel {
                 let log_id = candidate.get_last_log_id();
                 let grants_vote = |voter: &Node| {
                     voter
-                        .floor
-                        .is_some_and(|floor| floor.permits_candidate(log_id))
+                        .min_state
+                        .is_some_and(|min_state| min_state.permits_candidate(log_id))
                         && voter.term <= candidate.term
                         && voter.get_last_log_id() <= log_id
                 };

@@ -6,19 +6,9 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::NodeId;
 
 use super::delegates::MARK_COPY_COUNT;
+use super::freshness::Freshness;
 use super::{CommitMark, MarkCoverage};
 use crate::types::{LogId, ReplicaId};
-
-/// Whether a replica has every vote and entry that it has acknowledged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Freshness {
-    /// The log mark proves it, or the replica has caught up.
-    Current,
-    #[default]
-    Unknown,
-    /// Its log ended before the log mark, or a peer knows a later generation of it.
-    Old,
-}
 
 /// What a node knows about its replica, apart from the replica's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -72,13 +62,13 @@ pub(super) enum WitnessResult {
 
 /// The least term and log that the replica must assume it had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Floor {
+pub(crate) struct MinState {
     /// The replica adopts this term and casts no new vote in it.
     pub term: u64,
     pub last_log_id: Option<(u64, u64)>,
 }
 
-impl Floor {
+impl MinState {
     /// Whether a candidate with this log may receive the replica's vote, its own included.
     pub fn permits_candidate(&self, last_log_id: Option<LogId>) -> bool {
         convert_log_id(last_log_id) >= self.last_log_id
@@ -176,11 +166,11 @@ impl Poll<'_> {
         })
     }
 
-    /// Returns the floor, or `None` if the replica must poll again.
+    /// Returns the minimum state, or `None` if the replica must poll again.
     ///
     /// `has_term_timeout_elapsed` tells whether the round began at least a term timeout after the restart.
-    pub fn compute_floor(&self, has_term_timeout_elapsed: bool) -> Option<Floor> {
-        let (mut floor, mut are_leaders_silent) = (Floor::default(), true);
+    pub fn compute_min_state(&self, has_term_timeout_elapsed: bool) -> Option<MinState> {
+        let (mut min_state, mut are_leaders_silent) = (MinState::default(), true);
         for result in self.results.values() {
             if let PollResult::Known {
                 term,
@@ -189,12 +179,12 @@ impl Poll<'_> {
                 ..
             } = *result
             {
-                floor.term = floor.term.max(term);
-                floor.last_log_id = floor.last_log_id.max(convert_log_id(last_log_id));
+                min_state.term = min_state.term.max(term);
+                min_state.last_log_id = min_state.last_log_id.max(convert_log_id(last_log_id));
                 are_leaders_silent &= is_leader_silent;
             }
         }
-        let last_log_id = floor.last_log_id.max(convert_log_id(self.last_log_id));
+        let last_log_id = min_state.last_log_id.max(convert_log_id(self.last_log_id));
         let has_majority = !self.voter_sets.is_empty()
             && self.voter_sets.iter().all(|voters| {
                 let answers = voters.iter().filter_map(|&voter| self.find_evidence(voter));
@@ -210,6 +200,6 @@ impl Poll<'_> {
             (self.has_confirmed_leader() || is_poll_optional) && has_term_timeout_elapsed;
         (self.has_marked_entries(last_log_id, has_term_timeout_elapsed)
             && (is_poll_complete || is_sufficient))
-            .then_some(floor)
+            .then_some(min_state)
     }
 }

@@ -11,10 +11,10 @@ use std::time::Duration;
 use shinglefs_protocol::NodeId;
 
 use super::MarkCoverage;
-use super::rules::{Evidence, Floor, Freshness, Poll, PollResult, WitnessResult};
+use super::freshness::{Freshness, Generation};
+use super::rules::{Evidence, MinState, Poll, PollResult, WitnessResult};
 use crate::ReplicationConfig;
 use crate::messages::ReplicaReport;
-use crate::store::Generation;
 use crate::types::{LogId, ReplicaId};
 
 /// A silent voter may have won terms with votes that two old drives have lost. Nothing was committed
@@ -57,8 +57,8 @@ pub(super) enum Decision {
     PollAgain,
     /// No further round helps until another node answers, or an operator recovers the group.
     Blocked,
-    /// The replica may take part in Raft under this floor.
-    Start(Floor),
+    /// The replica may take part in Raft under this minimum state.
+    Start(MinState),
 }
 
 pub(super) struct Rejoin {
@@ -169,18 +169,19 @@ impl Rejoin {
                 },
             },
         };
-        let Some(mut floor) = poll.compute_floor(round.start_time >= self.term_timeout) else {
+        let Some(mut min_state) = poll.compute_min_state(round.start_time >= self.term_timeout)
+        else {
             let is_blocked = !poll.has_result(PollResult::Pending)
                 && poll.witnesses != WitnessResult::Pending
                 && !round.voter_sets.is_empty()
-                && poll.compute_floor(true).is_none();
+                && poll.compute_min_state(true).is_none();
             return match is_blocked {
                 true => Decision::Blocked,
                 false => Decision::PollAgain,
             };
         };
         if evidence.freshness == Freshness::Current {
-            return Decision::Start(floor);
+            return Decision::Start(min_state);
         }
         // Without the map, former voters cannot tell that the group has moved on without them.
         if round.is_map_pending && !poll.has_confirmed_leader()
@@ -190,10 +191,10 @@ impl Rejoin {
         }
         if poll.has_result(PollResult::Silent) && !poll.has_confirmed_leader() {
             let own_term = round.last_log_id.map_or(0, |log_id| log_id.leader_id.term);
-            let log_term = own_term.max(floor.last_log_id.map_or(0, |(term, _)| term));
-            floor.term = floor.term.max(log_term + SKIPPED_TERM_COUNT);
+            let log_term = own_term.max(min_state.last_log_id.map_or(0, |(term, _)| term));
+            min_state.term = min_state.term.max(log_term + SKIPPED_TERM_COUNT);
         }
-        Decision::Start(floor)
+        Decision::Start(min_state)
     }
 
     fn record_generations(&mut self, peer: ReplicaId, answer: &Answer) {

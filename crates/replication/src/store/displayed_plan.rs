@@ -6,8 +6,7 @@ use shinglefs_protocol::GroupId;
 
 use super::record::Record;
 use super::{Store, StoreError, StoreState};
-use crate::LogPosition;
-use crate::types::NULL_REPLICA;
+use crate::types::{LogPosition, NULL_REPLICA};
 
 /// The position from which each lost group starts again, and that of its most recent source.
 pub type PlanSummary = BTreeMap<GroupId, (LogPosition, LogPosition)>;

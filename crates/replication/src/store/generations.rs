@@ -1,26 +1,12 @@
 //! The generations of a replica and of its peers. A log mark misses what its node writes on another
 //! host, so the peers record each start that had no matching mark.
 
-use std::collections::BTreeMap;
-
-use serde::{Deserialize, Serialize};
-
 use super::{Store, StoreError, StoreState};
+use crate::rejoin::{Generation, Generations};
 use crate::types::{ReplicaId, VOTER_COUNT};
 
 /// Beyond this many peers, those that are no longer members are dropped.
 const MAX_PEER_COUNT: usize = 3 * VOTER_COUNT;
-
-/// Rises with each start of a replica that is not current.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Generation {
-    pub counter: u64,
-    /// Separates the starts from two copies of one drive.
-    pub incarnation: u64,
-}
-
-/// The highest known generation of each replica of a group.
-pub type Generations = BTreeMap<ReplicaId, Generation>;
 
 impl StoreState {
     pub(super) fn are_generations_durable(&self) -> bool {

@@ -5,41 +5,14 @@
 //! of a current drive ends at the mark or one frame later.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::codec;
 use twox_hash::XxHash3_64;
 
-use super::{Generations, Store, StoreError, StoreState};
-use crate::rejoin::Freshness;
+use super::{Store, StoreError, StoreState};
+use crate::rejoin::{Freshness, Generations};
 use crate::types::ReplicaId;
-
-/// Memory that outlives the process. It must never return to an earlier content, but may be erased.
-pub trait MarkStorage: fmt::Debug + Send + Sync {
-    fn read_mark(&self) -> Vec<u8>;
-    fn write_mark(&self, bytes: &[u8]);
-
-    /// Returns why the last mark was not written.
-    fn find_error(&self) -> Option<String> {
-        None
-    }
-}
-
-/// The memory of a simulated host.
-#[derive(Debug, Default)]
-pub struct MarkBuffer(Mutex<Vec<u8>>);
-
-impl MarkStorage for MarkBuffer {
-    fn read_mark(&self) -> Vec<u8> {
-        self.0.lock().clone()
-    }
-
-    fn write_mark(&self, bytes: &[u8]) {
-        bytes.clone_into(&mut self.0.lock());
-    }
-}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct LogMark {

@@ -45,9 +45,7 @@ use tokio_util::task::AbortOnDropHandle;
 use delegated_marks::DelegatedMarks;
 pub use displayed_plan::PlanSummary;
 pub use divergence::PreservedState;
-pub use generations::{Generation, Generations};
 use mark::LogMark;
-pub use mark::{MarkBuffer, MarkStorage};
 pub use node_record::{FilesystemRecord, MemberList, NodeRecord, merge_revoked_serials};
 pub use raft_log::RaftLog;
 pub use record::ReplicaLog;
@@ -56,8 +54,10 @@ use snapshot::SnapshotLayout;
 pub use snapshot::{SnapshotFile, SnapshotWriter};
 pub use tombstones::{Tombstone, Tombstones};
 use writer::LogWriter;
+pub(crate) use writer::SLOW_COMMIT_DURATION;
 use zones::ZonePool;
 
+use crate::rejoin::MarkStorage;
 use crate::types::{LogId, NULL_REPLICA, ReplicaId, SnapshotMeta, Vote};
 
 const MIN_ZONE_COUNT: u32 = 16;

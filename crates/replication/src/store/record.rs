@@ -13,9 +13,9 @@ use shinglefs_protocol::{GroupId, codec};
 
 use super::divergence::PreservedState;
 use super::entry_table::{EntryTable, StoredEntry};
-use super::generations::Generations;
 use super::snapshot::SnapshotLayout;
 use super::{DelegatedMarks, NodeRecord, PlanSummary, StoreError, Tombstones};
+use crate::rejoin::Generations;
 use crate::types::{Entry, LogId, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
 /// Everything that is stored about a replica, except its entries.

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 
 use super::*;
 use crate::StateMachine;
+use crate::rejoin::{Generation, Generations, MarkBuffer};
 use crate::state_machine::RaftAdapter;
 use crate::types::{EncodedCommand, Entry, RaftTypes, create_log_id};
 

@@ -16,8 +16,8 @@ use tokio::time::{Instant, timeout};
 use super::frame::{FrameHeader, FrameKind, Position, encode_frame};
 use super::record::Record;
 use super::{Store, StoreError, StoreState};
-use crate::slow_commits::SLOW_COMMIT_DURATION;
 
+pub(crate) const SLOW_COMMIT_DURATION: Duration = Duration::from_millis(100);
 /// Relocated bytes per batch, beyond the batch's own size. Bounds the latency that reclamation adds.
 const RELOCATION_STEP_BYTES: u64 = 128 << 10;
 /// Entries that one batch examines for relocation. Bounds the time that the store is locked.

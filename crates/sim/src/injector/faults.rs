@@ -4,96 +4,20 @@ use std::num::NonZeroU32;
 use std::sync::atomic::Ordering;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use shinglefs_protocol::cluster::{AdminAction, NodeMode};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, NodeId, ZoneId};
 use shinglefs_zone::{Fault, ZonedDevice};
 
 use super::{EXEMPTION_MS, Injector};
 use crate::crash_points::{CLEANING_STEPS, OTHER_STEPS, TRANSACTION_STEPS};
+use crate::kinds::FaultKind;
 use crate::platform::observer::CrashTrigger;
 use crate::profile::choose_value;
 
 /// Longer silences of a client are extended beyond its sessions, unless their kind is `ClientSilence`.
 const MAX_HARMLESS_SILENCE_MS: u64 = 8000;
 const HEAD_COUNT: NonZeroU32 = NonZeroU32::new(18).unwrap();
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FaultKind {
-    NodeCrash,
-    NodePause,
-    CrashAtDriveCommand,
-    CrashAtRequest,
-    LeaderCrash,
-    ClusterCrash,
-    ClientCrash,
-    ClientPause,
-    ClientIsolation,
-    Partition,
-    ConnectionReset,
-    ClockStep,
-    DriveStall,
-    /// All commands fail, or all transfers, or all writes, or the drive leaves the bus.
-    DeadDrive,
-    /// One zone goes offline or read-only, or all zones of a data drive's head go offline.
-    DeadZone,
-    /// On a data drive, some flips keep the block's CRC valid.
-    BitFlip,
-    UnreadableBlock,
-    /// A write lands on another block, or the flush after it loses it.
-    MisdirectedWrite,
-    OldDrives,
-    EmptyDrives,
-    Drain,
-    AddShard,
-    /// The link between a victim and one leader fails, in one direction or both.
-    LeaderLink,
-    /// The link between a victim and one client fails, also for longer than a session lasts.
-    ClientLink,
-    /// A victim accepts no connection, but its own work.
-    BlockedPorts,
-    /// A victim's link drops large packets.
-    PacketSizeLimit,
-    SlowClientLink,
-    /// A pause or isolation of 8 to 27 s, which the client's sessions survive.
-    ClientSilence,
-}
-
-impl FaultKind {
-    pub const ALL: [Self; 22] = [
-        Self::NodeCrash,
-        Self::NodePause,
-        Self::CrashAtDriveCommand,
-        Self::CrashAtRequest,
-        Self::LeaderCrash,
-        Self::ClusterCrash,
-        Self::ClientCrash,
-        Self::ClientPause,
-        Self::ClientIsolation,
-        Self::Partition,
-        Self::ConnectionReset,
-        Self::ClockStep,
-        Self::DriveStall,
-        Self::DeadDrive,
-        Self::DeadZone,
-        Self::BitFlip,
-        Self::UnreadableBlock,
-        Self::MisdirectedWrite,
-        Self::OldDrives,
-        Self::EmptyDrives,
-        Self::Drain,
-        Self::AddShard,
-    ];
-    pub const EXTENDED: [Self; 6] = [
-        Self::LeaderLink,
-        Self::ClientLink,
-        Self::BlockedPorts,
-        Self::PacketSizeLimit,
-        Self::SlowClientLink,
-        Self::ClientSilence,
-    ];
-}
 
 impl Injector {
     fn crash_host(&mut self, index: usize) {

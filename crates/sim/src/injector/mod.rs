@@ -16,9 +16,9 @@ use shinglefs_protocol::{MIN_COLUMN_COUNT, NodeId};
 use shinglefs_zone::Fault;
 use tokio::task::JoinHandle;
 
-pub use self::faults::FaultKind;
 use crate::Cluster;
 use crate::audit::Auditor;
+use crate::kinds::FaultKind;
 use crate::platform::drive::{DriveSnapshot, PendingFaults, SimulatedDrive};
 use crate::profile::choose_value;
 use crate::workload::Model;

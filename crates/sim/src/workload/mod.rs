@@ -31,44 +31,11 @@ use tokio::time::sleep;
 use self::conditions::Conditions;
 use crate::audit::Auditor;
 use crate::files::{Path, create_path, describe_inode, list_directory, remove_path, verify_credit};
+use crate::kinds::WorkloadKind;
 use crate::platform::observer::Observer;
 use crate::profile::{Profile, choose_value};
 
 const DIRECTORY_COUNT: usize = 4;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WorkloadKind {
-    Checkpoint,
-    SlowReader,
-    AppendLog,
-    LockedFile,
-    Rename,
-    Link,
-    NameRace,
-    MappedFile,
-    CachedReads,
-    Probe,
-    Versions,
-}
-
-impl WorkloadKind {
-    /// A kind that is listed twice can race with itself within one client.
-    pub const ALL: [Self; 13] = [
-        Self::NameRace,
-        Self::NameRace,
-        Self::AppendLog,
-        Self::LockedFile,
-        Self::Checkpoint,
-        Self::Checkpoint,
-        Self::SlowReader,
-        Self::AppendLog,
-        Self::LockedFile,
-        Self::Rename,
-        Self::Link,
-        Self::MappedFile,
-        Self::CachedReads,
-    ];
-}
 
 pub struct Model {
     pub conditions: Mutex<Conditions>,

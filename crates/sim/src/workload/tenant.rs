@@ -12,11 +12,12 @@ use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_routing::ClusterClient;
 use tokio::time::sleep;
 
-use super::{Application, Model, WorkloadKind, create_directory, remove_tree};
+use super::{Application, Model, create_directory, remove_tree};
 use crate::files::{
     Path, clone_file, create_path, describe_inode, generate_content, read_file, remove_path,
     write_file,
 };
+use crate::kinds::WorkloadKind;
 
 /// Returns the usage of the tree.
 pub async fn set_tree_quota(

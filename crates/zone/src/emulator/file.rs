@@ -18,9 +18,9 @@ use rustix::io::Errno;
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 
 use super::backing::{Backing, PersistentCounters, ZonePointer};
+use crate::block_device::{is_block_device, open_exclusively};
 use crate::device::BLOCK_BYTES;
 use crate::linux::is_zoned_block_device;
-use crate::open::{is_block_device, open_exclusively};
 use crate::record::{decode_record, encode_record};
 use crate::{DeviceGeometry, ZoneError};
 

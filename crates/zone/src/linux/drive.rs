@@ -18,9 +18,9 @@ use shinglefs_buffer::{allocate_aligned, is_aligned};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, ZoneId};
 
 use super::kernel::{self, SequentialZone, read_queue_limit};
+use crate::block_device::{SIGNATURE_AREA_BYTES, open_exclusively};
 use crate::device::{BLOCK_BYTES, FILLER_BYTE, ZoneAction, sum_lengths};
 use crate::dispatch::{Zones, get_writable_report};
-use crate::open::{SIGNATURE_AREA_BYTES, open_exclusively};
 use crate::{DEFAULT_MAX_OPEN_ZONE_COUNT, DeviceGeometry, ZoneCondition, ZoneError, ZoneReport};
 
 /// The 256 pages of one `bio`.

@@ -8,8 +8,8 @@ use std::path::Path;
 use rustix::ioctl::{Opcode, Setter, Updater, ioctl, opcode};
 use shinglefs_protocol::drive::DriveHardware;
 
+use crate::block_device::is_block_device;
 use crate::device::ZoneAction;
-use crate::open::is_block_device;
 use crate::{ZoneCondition, ZoneReport};
 
 const SECTOR_BYTES: u64 = 512;

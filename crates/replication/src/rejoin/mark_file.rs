@@ -1,17 +1,15 @@
-//! The file that holds a node's log mark.
+//! The file that holds a node's log mark, and its substitute in a simulation.
 //!
 //! Invariants:
 //! - Its directory is private, and no other user can occupy that directory's name in advance.
 //! - It is in a tmpfs, so a write never blocks and a reboot erases it.
 
 use std::fs::{DirBuilder, File, Metadata};
-use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::{fmt, io};
 
 use parking_lot::Mutex;
-
-use crate::store::MarkStorage;
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 const DIRECTORY_NAME: &str = "shinglefs-log-marks";
@@ -161,6 +159,31 @@ impl MarkStorage for MarkFile {
             Ok(_) => self.write_error.lock().clone(),
             Err(reason) => Some(reason.clone()),
         }
+    }
+}
+
+/// Memory that outlives the process. It must never return to an earlier content, but may be erased.
+pub trait MarkStorage: fmt::Debug + Send + Sync {
+    fn read_mark(&self) -> Vec<u8>;
+    fn write_mark(&self, bytes: &[u8]);
+
+    /// Returns why the last mark was not written.
+    fn find_error(&self) -> Option<String> {
+        None
+    }
+}
+
+/// The memory of a simulated host.
+#[derive(Debug, Default)]
+pub struct MarkBuffer(Mutex<Vec<u8>>);
+
+impl MarkStorage for MarkBuffer {
+    fn read_mark(&self) -> Vec<u8> {
+        self.0.lock().clone()
+    }
+
+    fn write_mark(&self, bytes: &[u8]) {
+        bytes.clone_into(&mut self.0.lock());
     }
 }
 

@@ -18,8 +18,9 @@ use shinglefs_protocol::{GroupId, NodeId, Result};
 use shinglefs_routing::WATCH_HOLD_TIME;
 use shinglefs_rpc::{Router, RpcClient};
 
-use crate::leader::{commit_changes, create_refusal};
-use crate::service::Context;
+use super::commit_changes;
+use crate::context::Context;
+use crate::messages::create_refusal;
 use crate::state::MapChange;
 
 /// Shorter than the first attempt of the request that waits for it.
@@ -46,7 +47,7 @@ pub(crate) fn find_required_activation(map: &ClusterMap) -> Option<MapChange> {
     (map.active_protocol_version < min_version).then_some(MapChange::ActivateVersion(min_version))
 }
 
-pub(crate) fn register_routes(context: Arc<Context>, router: &mut Router) {
+pub(crate) fn register_upgrade_routes(context: Arc<Context>, router: &mut Router) {
     let policy = context.client.rpc().version_policy().clone();
     router.set_version_policy(policy.clone());
     router.add(move |GetNodeVersion| {

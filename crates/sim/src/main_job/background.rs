@@ -50,7 +50,7 @@ struct Statistics {
 #[derive(Clone)]
 pub(super) struct Background {
     directories: Arc<Vec<InodeId>>,
-    sizes_bytes: Arc<Vec<usize>>,
+    pub sizes_bytes: Arc<Vec<usize>>,
     reader_count: usize,
     observer: Arc<Observer>,
     statistics: Arc<Mutex<Statistics>>,

@@ -19,6 +19,7 @@ mod hot_blocks;
 mod load;
 mod mark_zones;
 mod neighbors;
+mod read_order;
 mod scheduler;
 mod service;
 mod state;

@@ -33,19 +33,19 @@ MUTATIONS = {
     ),
     # A shard accepts a commit to a sealed segment.
     "lease-fence": Mutation(
-        "crates/metadata/src/state/segments.rs",
+        "crates/metadata/src/state/tables/segments/mod.rs",
         "self.find_open_segment(lease.segment).is_some()",
         "self.segments.contains_key(&lease.segment)",
     ),
     # A shard executes a retried request again.
     "retry-fence": Mutation(
-        "crates/metadata/src/state/sessions.rs",
+        "crates/metadata/src/state/tables/sessions.rs",
         "self.results.get(&(id.session, id.sequence)).cloned()",
         "None",
     ),
     # A shard accepts the cleaner's copy of bytes that have been overwritten since.
     "relocation-check": Mutation(
-        "crates/metadata/src/state/extents.rs",
+        "crates/metadata/src/state/tables/extents/editor.rs",
         "source.clip_to_range(range.clone())? == overlap",
         "true",
     ),

@@ -73,6 +73,7 @@ impl ShardLeader {
     pub(super) async fn run_allocator(self: Arc<Self>) {
         let pooled_segments: Vec<_> = self.group.read(|state| {
             let pooled = state
+                .segments
                 .list_open_segments()
                 .filter(|row| row.state == SegmentState::Pooled);
             pooled.map(|row| row.layout.id).collect()
@@ -123,7 +124,8 @@ impl ShardLeader {
         enqueue: impl FnOnce(&mut Allocator, Reply<T>) + Send + 'static,
     ) -> Result<T> {
         self.confirm_leadership().await?;
-        self.group.read(|state| state.get_mount_id(session))?;
+        self.group
+            .read(|state| state.sessions.get_mount_id(session))?;
         let (reply, receiver) = oneshot::channel();
         self.change_allocator(move |allocator| enqueue(allocator, reply));
         receiver.await.unwrap_or_else(|_| {

@@ -45,7 +45,7 @@ impl ShardLeader {
         let is_awaited = |(_, held)| {
             is_conflicting(&held, &(request.session, request.lock)) && is_closing(held.0)
         };
-        while (self.group).read(|state| state.list_held_locks(Some(inode)).any(is_awaited)) {
+        while (self.group).read(|state| state.locks.list_held_locks(Some(inode)).any(is_awaited)) {
             sleep(POLL_INTERVAL).await;
         }
     }

@@ -85,9 +85,10 @@ impl ShardLeader {
         let soft = self.soft_state.lock();
         self.group.read(|state| {
             let mut orphans = soft.handles.list_unused_orphans(state.orphans());
-            let has_data =
-                |inode| (state.get_attributes(inode)).is_ok_and(|file| file.allocated_bytes > 0);
-            state.has_discarded_extents() || orphans.any(has_data)
+            let has_data = |inode| {
+                (state.inodes.get_attributes(inode)).is_ok_and(|file| file.allocated_bytes > 0)
+            };
+            state.extents.has_discarded_extents() || orphans.any(has_data)
         })
     }
 
@@ -99,7 +100,9 @@ impl ShardLeader {
             let soft = &mut *self.soft_state.lock();
             if !orphans.is_empty() {
                 // The request that created an orphan may have been cancelled before it added its handle.
-                let recorded_handles = self.group.read(ShardState::list_recorded_handles);
+                let recorded_handles = self
+                    .group
+                    .read(|state| state.sessions.list_recorded_handles());
                 soft.handles.add_recorded_handles(recorded_handles);
             }
             let garbage = Garbage {
@@ -131,7 +134,7 @@ impl ShardLeader {
             garbage.zone_tasks.len(),
         ];
         let has_removals = |state: &ShardState| {
-            state.has_discarded_extents() || state.trash().has_item_up_to(horizon_ns)
+            state.extents.has_discarded_extents() || state.trash.has_item_up_to(horizon_ns)
         };
         if counts == [0; 3] && !is_in_doubt && !self.group.read(has_removals) {
             return Ok(false);
@@ -156,17 +159,20 @@ impl ShardLeader {
     async fn run_transaction_recovery(self: Arc<Self>) {
         let (mut intent_tasks, mut decision_tasks) = (RecoveryTasks::new(), RecoveryTasks::new());
         // A previous leader's transactions are recovered at once.
-        let (intents, decisions) = self
-            .group
-            .read(|state| (state.list_intents(), state.decisions().clone()));
+        let (intents, decisions) = self.group.read(|state| {
+            (
+                state.intents.list_intents(),
+                state.intents.decisions().clone(),
+            )
+        });
         intent_tasks.extend(intents.into_iter().map(|transaction| (transaction, None)));
         decision_tasks.extend(decisions.keys().map(|transaction| (*transaction, None)));
         loop {
-            let intents = self.group.read(ShardState::list_intents);
+            let intents = self.group.read(|state| state.intents.list_intents());
             update_recovery_tasks(&mut intent_tasks, intents, |transaction| {
                 self.clone().resolve_intent(transaction)
             });
-            let decisions = self.group.read(|state| state.decisions().clone());
+            let decisions = self.group.read(|state| state.intents.decisions().clone());
             update_recovery_tasks(
                 &mut decision_tasks,
                 decisions.keys().copied(),

@@ -88,14 +88,18 @@ impl ShardLeader {
         self.group.read(|state| {
             let free_bytes = (cap_bytes.saturating_add(headroom_bytes))
                 .saturating_sub(state.estimate_memory_bytes());
-            free_bytes > (state.count_entries(directory) * MAX_ENTRY_BYTES).min(headroom_bytes / 2)
+            free_bytes
+                > (state.directories.count_entries(directory) * MAX_ENTRY_BYTES)
+                    .min(headroom_bytes / 2)
         })
     }
 
     /// Assumes that all inodes have the same size. The capacity is that of the memory cap or of the
     /// voters' drives, whichever is fuller.
     fn is_large_directory(&self, directory: InodeId) -> bool {
-        let entry_count = self.group.read(|state| state.count_entries(directory));
+        let entry_count = self
+            .group
+            .read(|state| state.directories.count_entries(directory));
         if entry_count < MIN_LARGE_ENTRY_COUNT {
             return false;
         }

@@ -105,7 +105,7 @@ impl ShardLeader {
             && allocation <= last_issued
             && !soft.pending_allocations.contains(&allocation)
             && !soft.pending_columns.contains_key(&allocation)
-            && !(state.get_segment(segment)).is_ok_and(|row| row.is_zone_needed(location))
+            && !(state.segments.get_segment(segment)).is_ok_and(|row| row.is_zone_needed(location))
     }
 
     pub(crate) async fn find_orphan_zones(
@@ -140,8 +140,9 @@ impl ShardLeader {
         let _segment_guard = self.segment_mutex.lock(segment).await;
         self.confirm_leadership().await?;
         let row = self.read_settled(|_, state| {
-            let has_task = state.zone_tasks().contains_key(&destination);
+            let has_task = state.segments.zone_tasks().contains_key(&destination);
             Ok(state
+                .segments
                 .get_segment(segment)
                 .ok()
                 .filter(|_| !has_task)
@@ -167,7 +168,7 @@ impl ShardLeader {
             })
             .await?;
         }
-        self.read_settled(|_, state| Ok(state.find_column(segment, destination).is_some()))
+        self.read_settled(|_, state| Ok(state.segments.find_column(segment, destination).is_some()))
     }
 
     pub(crate) async fn report_damaged_column(
@@ -197,7 +198,10 @@ impl ShardLeader {
         request: RecordLostBlocks,
     ) -> Result<()> {
         self.confirm_leadership().await?;
-        match self.group.read(|state| state.compute_merged_loss(&request)) {
+        match self
+            .group
+            .read(|state| state.segments.compute_merged_loss(&request))
+        {
             Some(_) => self.commit_action(Action::RecordLostBlocks(request)).await,
             None => Ok(()),
         }
@@ -228,7 +232,7 @@ impl ShardLeader {
         self.confirm_leadership().await?;
         let row = self
             .group
-            .read(|state| state.get_segment(segment).cloned())?;
+            .read(|state| state.segments.get_segment(segment).cloned())?;
         if row.state != SegmentState::Sealed || usize::from(column) >= row.layout.columns.len() {
             let reason = format!("{segment} is not sealed or has no column {column}");
             return Err(Error::InvalidRequest { reason });
@@ -335,7 +339,10 @@ impl ShardLeader {
                 soft.pending_columns.remove(&allocation);
                 soft.pending_allocations.insert(allocation);
             }
-            Ok((state.get_segment(segment).ok().cloned(), is_pending))
+            Ok((
+                state.segments.get_segment(segment).ok().cloned(),
+                is_pending,
+            ))
         })?;
         if is_pending {
             let _pending_guard =
@@ -358,7 +365,7 @@ impl ShardLeader {
             if is_pending && self.is_orphan_zone(soft, state, segment, destination) {
                 self.start_reset(destination);
             }
-            Ok(state.find_column(segment, destination) == Some(usize::from(column)))
+            Ok(state.segments.find_column(segment, destination) == Some(usize::from(column)))
         })
     }
 
@@ -403,7 +410,7 @@ impl ShardLeader {
         let now = Instant::now();
         self.soft_state.lock().pending_columns.retain(|_, pending| {
             let find_source =
-                |state: &ShardState| state.find_column(pending.segment, pending.source);
+                |state: &ShardState| state.segments.find_column(pending.segment, pending.source);
             let is_kept = pending.deadline > now && self.group.read(find_source).is_some();
             if !is_kept {
                 self.start_reset(pending.location);

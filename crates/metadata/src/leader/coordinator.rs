@@ -465,7 +465,7 @@ impl ShardLeader {
                     reason: format!("{transaction:?} is undecided"),
                 });
             }
-            Ok(state.find_decision(transaction, participant))
+            Ok(state.intents.find_decision(transaction, participant))
         })
     }
 
@@ -487,7 +487,10 @@ enum Planned {
 
 /// Plans on the local state, which may be stale. Returns `None` while an intent blocks the plan.
 fn plan_request(state: &ShardState, id: RequestId, change: &NamespaceChange) -> Option<Planned> {
-    let (Ok(None), Ok(mount_id)) = (state.find_result(id), state.get_mount_id(id.session)) else {
+    let (Ok(None), Ok(mount_id)) = (
+        state.sessions.find_result(id),
+        state.sessions.get_mount_id(id.session),
+    ) else {
         return Some(Planned::Concluded);
     };
     match state.plan_operation(change) {

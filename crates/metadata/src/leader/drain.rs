@@ -38,7 +38,7 @@ impl ShardLeader {
         }
         let trash_extents = LazyLock::new(|| list_damaged_trash_extents(&state));
         // The record of a loss does not say in which codewords a zone has failed, or whether it was only absent.
-        for (&id, segment) in state.segments() {
+        for (&id, segment) in state.segments.rows() {
             let Some(loss) = &segment.loss else {
                 continue;
             };
@@ -198,10 +198,14 @@ fn list_block_inodes(
 /// Returns the extents of deleted files, for each segment that has some and a loss.
 fn list_damaged_trash_extents(state: &ShardState) -> BTreeMap<SegmentId, Vec<(InodeId, Extent)>> {
     let mut extents = BTreeMap::<_, Vec<_>>::new();
-    for (_, inode) in state.trash().list_items() {
-        for extent in state.trash().list_extents(inode) {
+    for (_, inode) in state.trash.list_items() {
+        for extent in state.trash.list_extents(inode) {
             let id = extent.stripe.segment;
-            if state.get_segment(id).is_ok_and(|row| row.loss.is_some()) {
+            if state
+                .segments
+                .get_segment(id)
+                .is_ok_and(|row| row.loss.is_some())
+            {
                 extents.entry(id).or_default().push((inode, extent));
             }
         }
@@ -232,9 +236,9 @@ fn find_recorded_dependency(
 ) -> Option<DriveDependency> {
     let restorable_segments = LazyCell::new(|| list_restorable_segments(state, rule, drive));
     // The copies of the metadata are replaced within a period, so no drain waits for their segments.
-    let pins = &state.trash().pins;
-    let mut segments =
-        (state.list_drive_segments(drive)).filter(|segment| !pins.is_retained(segment.layout.id));
+    let pins = &state.trash.pins;
+    let mut segments = (state.segments.list_drive_segments(drive))
+        .filter(|segment| !pins.is_retained(segment.layout.id));
     segments.find_map(|segment| {
         rule.find_dependency(segment, drive).filter(|dependency| {
             !matches!(dependency, DriveDependency::LastColumn(_))
@@ -251,9 +255,9 @@ fn list_restorable_segments(
     drive: DriveId,
 ) -> BTreeSet<SegmentId> {
     let mut segments = BTreeSet::new();
-    for (_, inode) in state.trash().list_items() {
-        let extents = state.trash().list_extents(inode).map(|extent| {
-            let segment = state.get_segment(extent.stripe.segment).ok()?;
+    for (_, inode) in state.trash.list_items() {
+        let extents = state.trash.list_extents(inode).map(|extent| {
+            let segment = state.segments.get_segment(extent.stripe.segment).ok()?;
             (!rule.is_extent_destroyed(segment, extent)).then_some((&segment.layout, extent))
         });
         for (layout, extent) in extents.collect::<Option<Vec<_>>>().unwrap_or_default() {

@@ -44,10 +44,17 @@ fn resolve_name(
     let target = state.find_entry(parent, name)?;
     // The caller asks again, and waits, for an inode that an intent is changing.
     let attributes = target
-        .filter(|target| !state.is_blocked(ReadScope::InodeAndEntries(target.inode), u64::MAX))
-        .and_then(|target| state.get_attributes(target.inode).ok());
+        .filter(|target| {
+            !state
+                .intents
+                .is_blocked(ReadScope::InodeAndEntries(target.inode), u64::MAX)
+        })
+        .and_then(|target| state.inodes.get_attributes(target.inode).ok());
     let mut grants = Vec::new();
-    if !state.is_blocked(ReadScope::Entry(parent, name), u64::MAX) {
+    if !state
+        .intents
+        .is_blocked(ReadScope::Entry(parent, name), u64::MAX)
+    {
         grants.push(Grant {
             key: CacheKey::for_entry(parent, name),
             is_directory: is_directory(target),
@@ -82,7 +89,7 @@ impl ShardLeader {
             if !is_sealed(state, &value) {
                 return Ok((value, grants));
             }
-            let (term, change_count) = (self.term, state.seal_change_count());
+            let (term, change_count) = (self.term, state.inodes.seals.seal_change_count());
             seal_epoch = Some(SealEpoch { term, change_count });
             let (key, is_directory) = (CacheKey::SEALS, true);
             Ok((value, vec![Grant { key, is_directory }]))
@@ -102,7 +109,8 @@ impl ShardLeader {
         self.synchronize_scope(ReadScope::Entry(parent, name))
             .await?;
         let is_sealed = |state: &ShardState, response: &LookUpResponse| {
-            state.is_sealed(parent) && response.attributes.is_none_or(|target| target.is_sealed())
+            state.inodes.seals.is_sealed(parent)
+                && response.attributes.is_none_or(|target| target.is_sealed())
         };
         self.read_and_grant(request.holder, is_sealed, |soft, state| {
             let (mut response, grants) = resolve_name(state, parent, name)?;
@@ -111,7 +119,7 @@ impl ShardLeader {
                 && file.size_bytes <= MAX_OPENED_FILE_BYTES
                 && (file.is_leased_with_entry() || file.is_sealed())
                 && !soft.handles.is_deleting(file.inode)
-                && state.get_mount_id(session).is_ok()
+                && state.sessions.get_mount_id(session).is_ok()
             {
                 soft.handles.add_handle(session, sequence, file.inode);
                 response.page = state.read_extent_page(file.inode, 0).ok();
@@ -128,10 +136,10 @@ impl ShardLeader {
             .await?;
         let is_sealed = |_: &ShardState, attributes: &Attributes| attributes.is_sealed();
         self.read_and_grant(holder, is_sealed, |_, state| {
-            let attributes = state.get_attributes(inode)?;
+            let attributes = state.inodes.get_attributes(inode)?;
             let is_leased = attributes.kind == FileKind::Directory
                 && attributes.link_count > 0
-                && !state.is_blocked(ReadScope::Inode(inode), u64::MAX);
+                && !state.intents.is_blocked(ReadScope::Inode(inode), u64::MAX);
             Ok((
                 attributes,
                 Vec::from_iter(is_leased.then(|| create_inode_grant(attributes))),
@@ -145,7 +153,8 @@ impl ShardLeader {
     ) -> Result<Leased<DirectoryPage>> {
         let scope = ReadScope::InodeAndEntries(directory);
         self.synchronize_scope(scope).await?;
-        let is_sealed = |state: &ShardState, _: &DirectoryPage| state.is_sealed(directory);
+        let is_sealed =
+            |state: &ShardState, _: &DirectoryPage| state.inodes.seals.is_sealed(directory);
         self.read_and_grant(holder, is_sealed, |_, state| {
             let page = state.read_directory(&ReadDirectory {
                 directory,
@@ -153,7 +162,7 @@ impl ShardLeader {
             })?;
             let is_leased = page.is_last
                 && !state.orphans().contains(&directory)
-                && !state.is_blocked(scope, u64::MAX);
+                && !state.intents.is_blocked(scope, u64::MAX);
             let grant = Grant {
                 key: CacheKey::for_listing(directory),
                 is_directory: false,

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use super::ShardLeader;
 use super::quotas::{EXCHANGE_INTERVAL, MAX_BATCH_LENGTH};
-use crate::state::{LinkPage, LinkSearch, QuotaAction, ShardState};
+use crate::state::{LinkPage, LinkSearch, QuotaAction, ShardState, find_links};
 
 /// The most files for which one pass reads all entries.
 const MAX_SEARCH_COUNT: usize = 16_384;
@@ -39,7 +39,12 @@ impl ShardLeader {
     pub(crate) async fn find_links(self: Arc<Self>, request: FindLinks) -> Result<LinkPage> {
         self.synchronize_shard().await?;
         let state = self.group.read(ShardState::clone);
-        Ok(state.find_links(&request.inodes, request.start_key))
+        Ok(find_links(
+            &state.directories,
+            &state.inodes.usage,
+            &request.inodes,
+            request.start_key,
+        ))
     }
 
     pub(crate) async fn start_link_search(self: Arc<Self>, request: StartLinkSearch) -> Result<()> {
@@ -72,7 +77,9 @@ impl ShardLeader {
 
     /// Discards its results if a scan may have changed the trees of directories meanwhile.
     async fn search_links(&self, mut searches: Vec<LinkSearch>) -> Result<()> {
-        let started_scan_count = self.group.read(ShardState::started_scan_count);
+        let started_scan_count = self
+            .group
+            .read(|state| state.tree_scans.started_scan_count());
         let Some(scan_count) = self.poll_shards().await? else {
             return Ok(());
         };
@@ -99,7 +106,8 @@ impl ShardLeader {
 
     pub(super) async fn run_link_searches(self: Arc<Self>) {
         loop {
-            let searches = (self.group).read(|state| state.list_link_searches(MAX_SEARCH_COUNT));
+            let searches =
+                (self.group).read(|state| state.tree_scans.list_link_searches(MAX_SEARCH_COUNT));
             if !searches.is_empty()
                 && let Err(error) = self.search_links(searches).await
             {

@@ -46,7 +46,7 @@ impl LockQueues {
             expiry,
             has_conflicted: true,
         };
-        let waiters = (state.lock_queues().iter())
+        let waiters = (state.locks.lock_queues().iter())
             .map(|(inode, requests)| (*inode, requests.iter().map(create_waiter).collect()));
         Self {
             waiters: waiters.collect(),
@@ -62,6 +62,7 @@ impl LockQueues {
             let conflicted = waiters.iter().filter(|waiter| waiter.has_conflicted);
             let requests = Vec::from_iter(conflicted.map(|waiter| waiter.request));
             let recorded = state
+                .locks
                 .lock_queues()
                 .get(inode)
                 .map_or(&[][..], |queue| queue);
@@ -113,9 +114,12 @@ impl LockQueues {
         predecessors.find_map(|waiter| {
             let (session, lock) = waiter.request;
             let is_grantable = waiter.expiry > now
-                && state.get_mount_id(session).is_ok()
+                && state.sessions.get_mount_id(session).is_ok()
                 && is_conflicting(&waiter.request, &request)
-                && state.find_lock_conflict(session, inode, lock).is_none();
+                && state
+                    .locks
+                    .find_lock_conflict(session, inode, lock)
+                    .is_none();
             is_grantable.then_some(lock)
         })
     }
@@ -147,7 +151,9 @@ impl ShardLeader {
             }
         };
         let find_conflict = |state: &ShardState| {
-            let conflict = state.find_lock_conflict(request.session, inode, request.lock);
+            let conflict = state
+                .locks
+                .find_lock_conflict(request.session, inode, request.lock);
             conflict.or_else(|| {
                 let queues = is_queued.then(|| self.lock_queues.lock())?;
                 queues.find_predecessor(state, inode, waiter)

@@ -179,12 +179,15 @@ impl ShardLeader {
         config: MetadataConfig,
     ) -> Arc<Self> {
         let handles = group.read(|state| {
-            let mut sessions = state.list_sessions();
-            sessions.retain(|session| state.get_mount_id(*session) != Ok(WORKER_MOUNT_ID));
+            let mut sessions = state.sessions.list_sessions();
+            sessions.retain(|session| state.sessions.get_mount_id(*session) != Ok(WORKER_MOUNT_ID));
             let first_new_inode = InodeId::new(shard, state.last_sequence() + 1);
-            let mut table =
-                HandleTable::new(sessions, state.list_recorded_handles(), first_new_inode);
-            table.inherit_idle_times(state.idle_times());
+            let mut table = HandleTable::new(
+                sessions,
+                state.sessions.list_recorded_handles(),
+                first_new_inode,
+            );
+            table.inherit_idle_times(state.sessions.idle_times());
             table
         });
         let soft_state = SoftState {
@@ -203,7 +206,10 @@ impl ShardLeader {
             settled_proposal_count: 0,
         };
         let allocator = group.read(|state| {
-            let segments = state.list_open_segments().map(|segment| &**segment);
+            let segments = state
+                .segments
+                .list_open_segments()
+                .map(|segment| &**segment);
             let shared_segments = segments.filter(|segment| segment.state == SegmentState::Shared);
             Allocator::new(
                 term,
@@ -285,7 +291,7 @@ impl ShardLeader {
 
     /// Returns an O(1) clone of the segment table.
     pub fn get_segments(&self) -> OrdMap<SegmentId, Arc<Segment>> {
-        self.group.read(|state| state.segments().clone())
+        self.group.read(|state| state.segments.rows().clone())
     }
 
     /// Lists files with many small extents. If there are thousands, successive calls rotate.
@@ -358,7 +364,7 @@ impl ShardLeader {
     async fn propose(&self, mut action: Action) -> Result<Result<Applied, Refusal>> {
         let (mut _waiter, mut _hold) = (None, None);
         if !matches!(action, Action::Mutate(_, Change::CommitWrites(_)))
-            && (self.group).read(|state| !state.quota_table().quotas.is_empty())
+            && (self.group).read(|state| !state.quota_table().quotas().is_empty())
         {
             if let Some((account, bytes)) =
                 self.group.read(|state| state.find_clone_charge(&action))
@@ -492,7 +498,7 @@ impl ShardLeader {
     ) -> Result<T> {
         let guard = self.request_mutex.lock((id.session, id.sequence)).await;
         let result = if guard.was_contended
-            && let Ok(Some(result)) = self.group.read(|state| state.find_result(id))
+            && let Ok(Some(result)) = self.group.read(|state| state.sessions.find_result(id))
         {
             result
         } else {

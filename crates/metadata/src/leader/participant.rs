@@ -32,7 +32,7 @@ impl ShardLeader {
         self.confirm_leadership().await?;
         let (vote, checked) = self.group.read(|state| {
             (
-                state.find_vote(request.transaction),
+                state.intents.find_vote(request.transaction),
                 state.check_steps(&request.steps),
             )
         });
@@ -60,8 +60,11 @@ impl ShardLeader {
     ) -> Result<()> {
         // An abort needs no log entry here: an intent that appears later asks for its decision.
         let (has_intent, new_file) = self.group.read(|state| {
-            let has_intent = state.find_vote(request.transaction).is_some();
-            (has_intent, state.find_prepared_file(request.transaction))
+            let has_intent = state.intents.find_vote(request.transaction).is_some();
+            (
+                has_intent,
+                state.intents.find_prepared_file(request.transaction),
+            )
         });
         if !has_intent && request.committed_sequence.is_none() {
             return Ok(());

@@ -91,12 +91,14 @@ impl ShardLeader {
                 .list_unused_orphans(state.orphans()),
         );
         let collect_keys = |inodes: Vec<InodeId>| {
-            (inodes.into_iter().filter(|inode| state.is_charged(*inode)))
-                .flat_map(|inode| state.list_quota_keys(inode))
-                .collect()
+            (inodes
+                .into_iter()
+                .filter(|inode| state.inodes.is_charged(*inode)))
+            .flat_map(|inode| state.inodes.list_quota_keys(inode))
+            .collect()
         };
         PendingReleases {
-            searched_keys: state.list_searched_keys(),
+            searched_keys: state.tree_scans.list_searched_keys(&state.inodes.usage),
             orphan_keys: collect_keys(state.orphans().iter().copied().collect()),
             closed_keys: collect_keys(closed_orphans),
         }
@@ -107,7 +109,8 @@ impl ShardLeader {
         let releases = self.collect_pending_releases();
         self.exchange_quotas().await?;
         Ok(self.group.read(|state| ScanReport {
-            started_scan_count: (!state.is_scanning()).then(|| state.started_scan_count()),
+            started_scan_count: (!state.is_scanning())
+                .then(|| state.tree_scans.started_scan_count()),
             releases,
         }))
     }
@@ -115,8 +118,8 @@ impl ShardLeader {
     pub(crate) async fn check_orphans(self: Arc<Self>, request: CheckOrphans) -> Result<()> {
         let state = self.group.read(ShardState::clone);
         let is_counted = |inode: &InodeId| {
-            state.is_charged(*inode)
-                && (state.list_quota_keys(*inode)).any(|key| request.keys.contains(&key))
+            state.inodes.is_charged(*inode)
+                && (state.inodes.list_quota_keys(*inode)).any(|key| request.keys.contains(&key))
         };
         let orphans = BTreeSet::from_iter(state.orphans().iter().copied().filter(is_counted));
         if !orphans.is_empty() {
@@ -211,7 +214,8 @@ impl ShardLeader {
     }
 
     pub(crate) async fn refresh_usage(self: Arc<Self>, request: RefreshUsage) -> Result<()> {
-        let keys = (self.group).read(|state| Vec::from_iter(state.list_quota_keys(request.inode)));
+        let keys =
+            (self.group).read(|state| Vec::from_iter(state.inodes.list_quota_keys(request.inode)));
         self.wait_for_releases(|key| keys.contains(key)).await
     }
 
@@ -219,7 +223,7 @@ impl ShardLeader {
         self: Arc<Self>,
         request: AdoptUnnamedFile,
     ) -> Result<()> {
-        while (self.group).read(|state| state.has_link_search(request.inode)) {
+        while (self.group).read(|state| state.tree_scans.has_link_search(request.inode)) {
             sleep(EXCHANGE_INTERVAL).await;
         }
         let action = QuotaAction::AdoptUnnamedFile(request.tree, request.inode);
@@ -237,7 +241,7 @@ impl ShardLeader {
         if known_tree.load(SeqCst) <= last_scanned_tree.0 {
             let tree_count = self
                 .get_quota_table()
-                .quotas
+                .quotas()
                 .range(..QuotaKey::User(0))
                 .count();
             // A scan passes from shard to shard, so one poll can miss it.
@@ -249,7 +253,9 @@ impl ShardLeader {
         }
         let last_scanned_tree = TreeId(known_tree.load(SeqCst));
         if let Operation::Link(request) = operation {
-            let tree = self.group.read(|state| state.get_tree(request.parent));
+            let tree = self
+                .group
+                .read(|state| state.inodes.usage.get_tree(request.parent));
             self.call_shard(&AdoptUnnamedFile {
                 tree,
                 inode: request.inode,

@@ -77,7 +77,7 @@ impl ShardLeader {
     }
 
     async fn merge_quotas(&self, mut rows: Vec<(QuotaKey, Quota)>) -> Result<()> {
-        let quotas = self.get_quota_table().quotas;
+        let quotas = self.get_quota_table().quotas().clone();
         rows.retain(|(key, copy)| {
             quotas
                 .get(key)
@@ -108,7 +108,7 @@ impl ShardLeader {
         );
         Ok(ledger.exchange_rows(
             request,
-            self.get_quota_table().quotas,
+            self.get_quota_table().quotas().clone(),
             self.term,
             shard_count,
         ))
@@ -151,8 +151,8 @@ impl ShardLeader {
                 sequence: (self.term, exchange.request_count),
                 known_version,
                 rows: QuotaRows {
-                    quotas: list_changed_rows(&reported.table.quotas, &table.quotas),
-                    usage: list_changed_rows(&reported.table.local_usage, &table.local_usage),
+                    quotas: list_changed_rows(reported.table.quotas(), table.quotas()),
+                    usage: list_changed_rows(reported.table.local_usage(), table.local_usage()),
                 },
                 claims: list_changed_rows(&reported.claims, &claims),
                 demands: plan.demands.clone(),
@@ -179,7 +179,7 @@ impl ShardLeader {
         }
         exchange.acknowledged = Some((ReportedState { table, claims }, version));
         (self.quota_state.has_complete_usage)
-            .fetch_or(is_complete || current.quotas.is_empty(), SeqCst);
+            .fetch_or(is_complete || current.quotas().is_empty(), SeqCst);
         Ok(is_complete)
     }
 
@@ -198,8 +198,8 @@ impl ShardLeader {
     pub(super) async fn run_quota_exchange(self: Arc<Self>) {
         // Only the rules before V7 leave quotas without allotments. Their scans recorded one tree for each file.
         let table = self.get_quota_table();
-        while !table.quotas.is_empty()
-            && table.allotments.is_empty()
+        while !table.quotas().is_empty()
+            && table.allotments().is_empty()
             && self
                 .commit_quota_action(QuotaAction::StartRescan)
                 .await
@@ -209,7 +209,7 @@ impl ShardLeader {
         }
         let mut idle_deadline = Instant::now();
         loop {
-            if Instant::now() >= idle_deadline || !self.get_quota_table().quotas.is_empty() {
+            if Instant::now() >= idle_deadline || !self.get_quota_table().quotas().is_empty() {
                 match self.exchange_quotas().await {
                     Ok(_) => idle_deadline = Instant::now() + IDLE_EXCHANGE_INTERVAL,
                     Err(error) => {
@@ -231,7 +231,8 @@ impl ShardLeader {
         }
         self.wait_for_recalled_credit().await;
         self.synchronize_shard().await?;
-        Ok(self.group.read(ShardState::clone).get_quota_report())
+        let state = self.group.read(ShardState::clone);
+        Ok(state.tree_scans.get_quota_report(state.quota_table()))
     }
 
     pub(crate) async fn get_tree_quotas(
@@ -240,7 +241,8 @@ impl ShardLeader {
     ) -> Result<Vec<(Amount, Amount)>> {
         let (table, tree) = (
             self.get_quota_table(),
-            self.group.read(|state| state.get_tree(request.inode)),
+            self.group
+                .read(|state| state.inodes.usage.get_tree(request.inode)),
         );
         Ok(Vec::from_iter(table.list_trees(tree).filter_map(|key| {
             let usage = table.get_local_usage(key) + table.get_remote_usage(key);
@@ -255,7 +257,7 @@ impl ShardLeader {
         self.synchronize_shard().await?;
         Ok(self
             .group
-            .read(|state| state.list_inode_trees(request.after)))
+            .read(|state| state.inodes.usage.list_inode_trees(request.after)))
     }
 
     pub(crate) async fn assign_tree(self: Arc<Self>, request: AssignTree) -> Result<()> {
@@ -273,8 +275,10 @@ impl ShardLeader {
     }
 
     async fn advance_tree_scans(&self) -> Result<()> {
-        if !self.group.read(ShardState::has_tree_scans) {
-            let started_scan_count = self.group.read(ShardState::started_scan_count);
+        if !self.group.read(|state| state.tree_scans.has_tree_scans()) {
+            let started_scan_count = self
+                .group
+                .read(|state| state.tree_scans.started_scan_count());
             // A shard takes a file out of a removed tree only once it knows of the removal.
             self.poll_shards().await?;
             return self
@@ -307,8 +311,13 @@ impl ShardLeader {
             self.wait_for_intents(ReadScope::InodeAndEntries(scan.directory))
                 .await;
         }
-        let removed_files =
-            (self.group).read(|state| scanned_state.list_removed_files(&scans, state));
+        let removed_files = (self.group).read(|state| {
+            scanned_state.tree_scans.list_removed_files(
+                &scans,
+                &scanned_state.directories,
+                &state.directories,
+            )
+        });
         let calls = (removed_files.into_iter())
             .map(|inode| async move { self.call_shard(&StartLinkSearch { inode }).await });
         try_join_all(calls).await?;

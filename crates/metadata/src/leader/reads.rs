@@ -27,11 +27,13 @@ impl ShardLeader {
     pub(super) async fn wait_for_intents(&self, scope: ReadScope<'_>) {
         let max_sequence = self.group.read(|state| {
             state
+                .intents
                 .is_blocked(scope, u64::MAX)
                 .then(|| state.last_sequence())
         });
         if let Some(max_sequence) = max_sequence {
-            let check = |state: &ShardState| (!state.is_blocked(scope, max_sequence)).then_some(());
+            let check =
+                |state: &ShardState| (!state.intents.is_blocked(scope, max_sequence)).then_some(());
             self.wait_until(&self.intent_finished, check).await;
         }
     }
@@ -48,7 +50,7 @@ impl ShardLeader {
         self.confirm_leadership().await?;
         let max_sequence = self.group.read(ShardState::last_sequence);
         self.wait_until(&self.intent_finished, |state| {
-            (!state.has_intent_up_to(max_sequence)).then_some(())
+            (!state.intents.has_intent_up_to(max_sequence)).then_some(())
         })
         .await;
         Ok(())
@@ -76,8 +78,10 @@ impl ShardLeader {
         self: Arc<Self>,
         ReadSymlink { inode }: ReadSymlink,
     ) -> Result<Bytes> {
-        self.read_scope(ReadScope::Inode(inode), |state| state.read_symlink(inode))
-            .await
+        self.read_scope(ReadScope::Inode(inode), |state| {
+            state.inodes.read_symlink(inode)
+        })
+        .await
     }
 
     pub(crate) async fn open_file(self: Arc<Self>, request: OpenFile) -> Result<ExtentPage> {
@@ -89,8 +93,8 @@ impl ShardLeader {
         self.synchronize_scope(ReadScope::InodeAndEntries(inode))
             .await?;
         self.read_settled(|soft, state| {
-            state.get_mount_id(session)?;
-            let link_count = state.get_attributes(inode)?.link_count;
+            state.sessions.get_mount_id(session)?;
+            let link_count = state.inodes.get_attributes(inode)?.link_count;
             if soft.handles.is_deleting(inode) {
                 if link_count == 0 {
                     return Err(FileError::StaleInode.into());
@@ -121,7 +125,10 @@ impl ShardLeader {
         for inode in request.inodes {
             self.wait_for_intents(ReadScope::InodeAndEntries(inode))
                 .await;
-            records.push(self.group.read(|state| state.get_attributes(inode).ok()));
+            records.push(
+                self.group
+                    .read(|state| state.inodes.get_attributes(inode).ok()),
+            );
         }
         Ok(records)
     }
@@ -130,14 +137,16 @@ impl ShardLeader {
         self: Arc<Self>,
         GetXattrs { inode }: GetXattrs,
     ) -> Result<Vec<(Bytes, Bytes)>> {
-        self.read_scope(ReadScope::Inode(inode), |state| state.get_xattrs(inode))
-            .await
+        self.read_scope(ReadScope::Inode(inode), |state| {
+            state.inodes.get_xattrs(inode)
+        })
+        .await
     }
 
     pub(crate) async fn get_segment(self: Arc<Self>, request: GetSegment) -> Result<Segment> {
         self.confirm_leadership().await?;
         self.group
-            .read(|state| Ok(Segment::clone(state.get_segment(request.segment)?)))
+            .read(|state| Ok(Segment::clone(state.segments.get_segment(request.segment)?)))
     }
 
     pub(crate) async fn list_live_extents(
@@ -156,7 +165,7 @@ impl ShardLeader {
         request: ListInodes,
     ) -> Result<Vec<Attributes>> {
         self.synchronize_shard().await?;
-        Ok(self.group.read(|state| state.list_inodes(&request)))
+        Ok(self.group.read(|state| state.inodes.list_inodes(&request)))
     }
 
     pub(crate) async fn get_loss_time(self: Arc<Self>, _: GetLossTime) -> Result<Option<i64>> {
@@ -171,7 +180,7 @@ impl ShardLeader {
         self.synchronize_shard().await?;
         Ok(self
             .group
-            .read(|state| state.list_link_changes(request.after)))
+            .read(|state| state.link_log.list_link_changes(request.after)))
     }
 
     pub(crate) async fn list_applied_transactions(
@@ -179,7 +188,9 @@ impl ShardLeader {
         _: ListAppliedTransactions,
     ) -> Result<Vec<TransactionId>> {
         self.synchronize_shard().await?;
-        Ok(self.group.read(|state| state.list_applied_transactions()))
+        Ok(self
+            .group
+            .read(|state| state.link_log.list_applied_transactions()))
     }
 
     pub(crate) async fn find_name(
@@ -188,7 +199,11 @@ impl ShardLeader {
     ) -> Result<Option<Bytes>> {
         self.synchronize_scope(ReadScope::InodeAndEntries(parent))
             .await?;
-        Ok(self.group.read(ShardState::clone).find_name(parent, inode))
+        Ok(self
+            .group
+            .read(ShardState::clone)
+            .directories
+            .find_name(parent, inode))
     }
 
     pub(crate) async fn list_segments(
@@ -209,6 +224,10 @@ impl ShardLeader {
         request: ListColumns,
     ) -> Result<Vec<ListedColumn>> {
         self.confirm_leadership().await?;
-        Ok(self.group.read(ShardState::clone).list_columns(&request))
+        Ok(self
+            .group
+            .read(ShardState::clone)
+            .segments
+            .list_columns(&request))
     }
 }

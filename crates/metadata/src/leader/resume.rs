@@ -46,7 +46,7 @@ impl ShardLeader {
 
     async fn replace_columns(self: &Arc<Self>, task: &ResumeTask) -> Result<SegmentLayout> {
         let segment = task.layout.id;
-        let row = (self.group).read(|state| state.get_segment(segment).cloned())?;
+        let row = (self.group).read(|state| state.segments.get_segment(segment).cloned())?;
         if row.live_bytes == 0 {
             return Err(create_refusal(format!("{segment} is freed without a copy")));
         }
@@ -116,7 +116,8 @@ impl ShardLeader {
             class: IoClass::Clean,
         };
         let loss = (self.call_drive(destination.drive, &request, COPY_TIMEOUT)).await?;
-        let row: Arc<Segment> = (self.group).read(|state| state.get_segment(layout.id).cloned())?;
+        let row: Arc<Segment> =
+            (self.group).read(|state| state.segments.get_segment(layout.id).cloned())?;
         let last_block = row.committed_block_count.saturating_sub(1);
         if !loss.blocks.is_empty() || !self.has_valid_block(layout, column, last_block).await? {
             return Err(create_refusal(format!("column {column} has lost blocks")));

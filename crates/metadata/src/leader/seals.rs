@@ -66,8 +66,10 @@ impl ShardLeader {
                 return result;
             }
             let mount_ids = self.group.read(|state| {
-                let sessions = state.list_sessions().into_iter();
-                BTreeSet::from_iter(sessions.filter_map(|session| state.get_mount_id(session).ok()))
+                let sessions = state.sessions.list_sessions().into_iter();
+                BTreeSet::from_iter(
+                    sessions.filter_map(|session| state.sessions.get_mount_id(session).ok()),
+                )
             });
             self.leases
                 .end_seal_leases(|mount_id| mount_ids.contains(&mount_id));

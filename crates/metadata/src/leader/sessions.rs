@@ -26,7 +26,10 @@ impl ShardLeader {
 
     /// Another shard may already have released the locks of an evicted mount.
     pub(super) fn check_eviction(&self, session: SessionId) -> Result<()> {
-        match self.group.read(|state| state.get_mount_id(session)) {
+        match self
+            .group
+            .read(|state| state.sessions.get_mount_id(session))
+        {
             Ok(mount_id) if self.is_evicted(mount_id) => Err(Error::SessionExpired { session }),
             _ => Ok(()),
         }
@@ -116,6 +119,7 @@ impl ShardLeader {
         let session = (receiver.await).unwrap_or_else(|_| Err(self.create_not_leader_error()))?;
         let locks = self.group.read(|state| {
             let locks = state
+                .locks
                 .list_held_locks(None)
                 .filter(|(_, held)| held.0 == session);
             Vec::from_iter(locks.map(|(inode, (_, lock))| (inode, lock)))
@@ -126,7 +130,7 @@ impl ShardLeader {
     pub(crate) async fn close_session(self: Arc<Self>, request: CloseSession) -> Result<()> {
         // Unlike an expired session, this one has no writes that its mount could still commit.
         let removed = self.group.read(|state| {
-            let rows = state.lease_holders().list_rows();
+            let rows = state.lease_holders.list_rows();
             Vec::from_iter(rows.filter(|(_, session)| *session == request.session))
         });
         if !removed.is_empty() {
@@ -152,7 +156,7 @@ impl ShardLeader {
         // Before the session counts as asserted.
         let credits = self.answer_credit_report(request.session, &request.credits);
         let is_idle_time_recorded = self.read_settled(|soft, state| {
-            let mount_id = state.get_mount_id(request.session)?;
+            let mount_id = state.sessions.get_mount_id(request.session)?;
             if mount_id != WORKER_MOUNT_ID {
                 soft.renewal_time = Some(Instant::now());
             }
@@ -177,7 +181,11 @@ impl ShardLeader {
     async fn record_idle_times(&self) -> Result<()> {
         let mut is_in_doubt = self.idle_time_mutex.lock().await;
         let idle_times = self.soft_state.lock().handles.prepare_idle_times();
-        if *is_in_doubt || self.group.read(|state| *state.idle_times() != idle_times) {
+        if *is_in_doubt
+            || self
+                .group
+                .read(|state| *state.sessions.idle_times() != idle_times)
+        {
             let rows = idle_times.clone().into_iter().collect();
             *is_in_doubt = true;
             self.commit_action(Action::RecordIdleTimes(rows)).await?;
@@ -201,13 +209,13 @@ impl ShardLeader {
                 .handles
                 .list_handles()
                 .filter(|(inode, _)| is_listed(inode));
-            let locks = state.list_held_locks(request.inode);
+            let locks = state.locks.list_held_locks(request.inode);
             let holders = (locks.map(|(inode, (session, lock))| (inode, session, Some(lock))))
                 .chain(handles.map(|(inode, session)| (inode, session, None)))
                 .filter_map(|(inode, session, lock)| {
                     Some(Holder {
-                        mount_id: state.get_mount_id(session).ok()?,
-                        attributes: state.get_attributes(inode).ok()?,
+                        mount_id: state.sessions.get_mount_id(session).ok()?,
+                        attributes: state.inodes.get_attributes(inode).ok()?,
                         lock,
                     })
                 });
@@ -221,7 +229,7 @@ impl ShardLeader {
         let evicted_mounts = BTreeSet::from_iter(self.cluster.get_map().evicted_mounts.clone());
         let expired = self.read_settled(|soft, state| {
             let evicted_mounts = std::mem::replace(&mut soft.evicted_mounts, evicted_mounts);
-            let mut sessions = state.list_sessions();
+            let mut sessions = state.sessions.list_sessions();
             // An unreachable node may still have established connections.
             let can_receive_keep_alives = !self.group.is_unreachable()
                 || (soft.renewal_time).is_some_and(|time| time.elapsed() < MAX_RENEWAL_AGE);
@@ -229,7 +237,8 @@ impl ShardLeader {
             let expired = soft.handles.age_sessions(&sessions, elapsed);
             sessions.retain(|&session| {
                 expired.binary_search(&session).is_ok()
-                    || (state.get_mount_id(session)).is_ok_and(|id| evicted_mounts.contains(&id))
+                    || (state.sessions.get_mount_id(session))
+                        .is_ok_and(|id| evicted_mounts.contains(&id))
             });
             Ok(sessions)
         })?;

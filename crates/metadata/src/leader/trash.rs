@@ -39,7 +39,7 @@ pub struct TrashLimits {
 impl TrashLimits {
     pub fn new(state: &ShardState) -> Self {
         Self {
-            memory_bytes: (state.estimate_memory_bytes() + state.trash().estimate_memory_bytes())
+            memory_bytes: (state.estimate_memory_bytes() + state.trash.estimate_memory_bytes())
                 .into(),
             ..Self::default()
         }
@@ -70,9 +70,9 @@ impl ShardLeader {
                 .max(min_bytes)
                 .min(max_bytes);
             let excess_bytes =
-                (live_bytes + state.trash().estimate_memory_bytes()).saturating_sub(limit_bytes);
+                (live_bytes + state.trash.estimate_memory_bytes()).saturating_sub(limit_bytes);
             let count = excess_bytes.div_ceil(ITEM_BYTES).min(MAX_PURGED_ITEM_COUNT);
-            state.trash().list_items().take(count as usize).last()
+            state.trash.list_items().take(count as usize).last()
         });
         let now = shinglefs_protocol::file::Timestamp::from(self.environment.get_wall_time());
         if limits.last_purge_ns.load(Relaxed) > now.to_nanoseconds() as u64 {
@@ -89,7 +89,7 @@ impl ShardLeader {
     pub fn list_retained_segments(&self, max_count: usize) -> Vec<SegmentId> {
         self.group.read(|state| {
             state
-                .trash()
+                .trash
                 .list_retained_segments()
                 .take(max_count)
                 .collect()
@@ -111,8 +111,8 @@ impl ShardLeader {
             (now.to_nanoseconds().max(0) as u128).saturating_sub(retention.as_nanos()) as u64
         });
         let has_effect = self.group.read(|state| {
-            let pins = &state.trash().pins;
-            (state.find_last_segment()).is_some_and(|segment| !pins.is_pinned(segment))
+            let pins = &state.trash.pins;
+            (state.segments.find_last_segment()).is_some_and(|segment| !pins.is_pinned(segment))
                 || pins.list_expired_segments(expiry_ns).next().is_some()
         });
         if has_effect {
@@ -150,36 +150,33 @@ impl ShardLeader {
         self.confirm_leadership().await?;
         let (map, state) = (self.cluster.get_map(), self.group.read(ShardState::clone));
         let is_unreadable = |drive| !map.get_drive_health(drive).is_readable();
-        let is_damaged = |extent: Extent| match state.get_segment(extent.stripe.segment) {
+        let is_damaged = |extent: Extent| match state.segments.get_segment(extent.stripe.segment) {
             Ok(segment) => {
                 segment.count_erasures(is_unreadable) > PARITY_COLUMN_COUNT
                     || segment.list_lost_parts(extent).next().is_some()
             }
             Err(_) => true,
         };
-        inodes.retain(|inode| state.trash().list_extents(*inode).any(is_damaged));
+        inodes.retain(|inode| state.trash.list_extents(*inode).any(is_damaged));
         Ok(inodes)
     }
 
     pub(crate) async fn purge_trash(self: Arc<Self>, _: PurgeTrash) -> Result<()> {
         self.synchronize_shard().await?;
         let now = self.environment.get_wall_time().into();
-        let time_ns = self.group.read(|state| state.trash().get_next_time_ns(now)) - 1;
+        let time_ns = self.group.read(|state| state.trash.get_next_time_ns(now)) - 1;
         (self.trash_limits.last_purge_ns).store(now.to_nanoseconds() as u64, Relaxed);
         // After a clock step, `time_ns` can lie in the future.
         let leader = self.clone();
         let _guard =
             self.create_guard(move |_| leader.trash_limits.purge_time_ns.store(0, Relaxed));
-        while self
-            .group
-            .read(|state| state.trash().has_item_up_to(time_ns))
-        {
+        while self.group.read(|state| state.trash.has_item_up_to(time_ns)) {
             self.trash_limits.purge_time_ns.fetch_max(time_ns, Relaxed);
             tokio::time::sleep(GARBAGE_INTERVAL).await;
         }
         // `status` counts the pinned segments as trash, and they may hold deleted data too.
         let segments = self.group.read(|state| {
-            let trash = state.trash();
+            let trash = &state.trash;
             Vec::from_iter(
                 (trash.list_retained_segments()).filter(|&id| trash.pins.is_retained(id)),
             )

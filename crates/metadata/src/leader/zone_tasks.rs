@@ -35,7 +35,7 @@ impl ShardLeader {
 
     /// Counts the zones that wait for a reset, on the drives that `is_counted` accepts.
     pub fn count_pending_resets(&self, is_counted: impl Fn(DriveId) -> bool) -> usize {
-        let tasks = self.group.read(|state| state.zone_tasks().clone());
+        let tasks = self.group.read(|state| state.segments.zone_tasks().clone());
         let max_pinned = self.get_max_pinned_allocation();
         (tasks.iter())
             .filter(|(location, _)| Some(location.allocation) > max_pinned)
@@ -75,7 +75,7 @@ impl ShardLeader {
                             () = self.zone_tasks_changed.notified() => {}
                             _ = ticks.tick() => {}
                         }
-            let tasks = self.group.read(|state| state.zone_tasks().clone());
+            let tasks = self.group.read(|state| state.segments.zone_tasks().clone());
             started.retain(|(location, task)| tasks.get(location) == Some(task));
             let is_unreplicated = |location: &ColumnLocation, task: &ZoneTask| {
                 *task == ZoneTask::Reset && replicated_tasks.get(location) != Some(task)

@@ -7,13 +7,13 @@ use shinglefs_protocol::clone::{
 };
 use shinglefs_protocol::credit::Account;
 use shinglefs_protocol::file::{FileKind, clear_privilege_bits};
-use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::{FileError, InodeId};
 
-use super::extents::ExtentOrigin;
-use super::files::{MODE_MASK, get_range_end};
-use super::inode::ANONYMOUS_BIT;
-use super::{Action, Change, Context, NamespaceChange, Operation, ShardState, check_condition};
+use super::ShardState;
+use super::command::{Action, Change, NamespaceChange, Operation};
+use super::context::{Context, check_condition};
+use super::tables::extent_location::get_range_end;
+use super::tables::inode::{ANONYMOUS_BIT, MODE_MASK};
 use crate::transaction::{NewInode, Step};
 
 /// A range that ends early is a multiple of this, so that its continuation starts at a page.
@@ -31,11 +31,13 @@ impl ShardState {
             gid: source.permissions.gid,
             device_number: 0,
             symlink_target: Default::default(),
-            lifetime: self.infer_lifetime(parent, change.creation_time),
+            lifetime: self
+                .directories
+                .infer_lifetime(&self.inodes, parent, change.creation_time),
             lifetime_xattr: None,
             hash_seed: 0,
             time: change.creation_time,
-            tree: self.get_tree(parent),
+            tree: self.inodes.usage.get_tree(parent),
             writer: None,
             inherited_acl: None,
         };
@@ -44,8 +46,8 @@ impl ShardState {
 
     pub(super) fn check_clone_source(&self, source: &CopySource) -> Result<(), FileError> {
         let inode = source.attributes.inode;
-        let extent_count = self.get_regular_file(inode)?.extent_count as usize;
-        let is_unchanged = self.get_attributes(inode)? == source.attributes;
+        let extent_count = self.inodes.get_regular_file(inode)?.extent_count as usize;
+        let is_unchanged = self.inodes.get_attributes(inode)? == source.attributes;
         check_condition(is_unchanged, FileError::PreconditionFailed)?;
         check_condition(
             extent_count <= MAX_CLONED_EXTENT_COUNT,
@@ -59,31 +61,20 @@ impl ShardState {
             let Step::CloneInode(template, source) = step else {
                 continue;
             };
-            let inode = InodeId::new(self.shard, self.counters.last_sequence);
+            let inode = InodeId::new(self.shard, self.last_sequence);
             let attributes = source.attributes;
             self.create_inode(inode, template);
-            let mut xattrs = self.find_xattrs(attributes.inode).to_vec();
+            let mut xattrs = self.inodes.find_xattrs(attributes.inode).to_vec();
             xattrs.retain(|(name, _)| source.is_xattr_copied(name));
-            self.store_xattrs(inode, xattrs);
-            let extents = self.list_extents(attributes.inode, 0..u64::MAX).collect();
-            self.share_extents(inode, extents, attributes.size_bytes);
+            self.inodes.store_xattrs(inode, xattrs);
+            let extents = self
+                .extents
+                .list_extents(attributes.inode, 0..u64::MAX)
+                .collect();
+            self.edit_extents()
+                .share_extents(inode, extents, attributes.size_bytes);
             let file = self.touch_inode(inode, template.time);
             file.modification_time_ns = attributes.modification_time.to_nanoseconds();
-        }
-    }
-
-    /// Maps holes of `inode` to the bytes of live `extents`, as one write that ends at `end_offset`.
-    fn share_extents(&mut self, inode: InodeId, extents: Vec<Extent>, end_offset: u64) {
-        let file = (self.inodes.get_mut(&inode)).expect("the inode was validated");
-        file.size_bytes = file.size_bytes.max(end_offset);
-        file.data_version += 1;
-        let origin = ExtentOrigin {
-            data_version: file.data_version,
-            is_exact: true,
-        };
-        for extent in extents {
-            self.shared_ranges.start_counts(&extent, 1);
-            self.map_extent_with_origin(inode, extent, origin);
         }
     }
 
@@ -93,13 +84,15 @@ impl ShardState {
         request: &CloneRange,
     ) -> Result<ClonedRange, FileError> {
         let (inode, offset, start) = (request.inode, request.offset, request.source_offset);
-        self.get_regular_file(inode)?;
-        self.check_unsealed(inode)?;
-        let source_size_bytes = self.get_regular_file(request.source)?.size_bytes;
+        self.inodes.get_regular_file(inode)?;
+        self.inodes.seals.check_unsealed(inode)?;
+        let source_size_bytes = self.inodes.get_regular_file(request.source)?.size_bytes;
         let mut length_bytes = (source_size_bytes.saturating_sub(start)).min(request.length_bytes);
         let mut extents = Vec::from_iter(
-            (self.list_extents(request.source, start..start + length_bytes))
-                .take(MAX_CLONED_EXTENT_COUNT + 1),
+            (self
+                .extents
+                .list_extents(request.source, start..start + length_bytes))
+            .take(MAX_CLONED_EXTENT_COUNT + 1),
         );
         if let Some(excess) = extents.get(MAX_CLONED_EXTENT_COUNT) {
             length_bytes = excess.file_offset - start;
@@ -109,7 +102,11 @@ impl ShardState {
         }
         if length_bytes > 0 {
             let range = offset..get_range_end(offset, length_bytes)?;
-            let is_hole = self.list_extents(inode, range.clone()).next().is_none();
+            let is_hole = self
+                .extents
+                .list_extents(inode, range.clone())
+                .next()
+                .is_none();
             check_condition(is_hole, FileError::WriteConflict)?;
             check_condition(!context.is_at_memory_cap, FileError::NoSpace)?;
             extents = Vec::from_iter(extents.iter().filter_map(|extent| {
@@ -117,8 +114,8 @@ impl ShardState {
                 extent.file_offset = extent.file_offset - start + offset;
                 Some(extent)
             }));
-            self.charge_unlinked_file(inode);
-            self.share_extents(inode, extents, range.end);
+            self.inodes.charge_unlinked_file(inode);
+            self.edit_extents().share_extents(inode, extents, range.end);
             // The holes of the source also supersede the buffered writes of an expired session.
             self.lease_holders.record_removal(inode, range);
             let file = self.touch_inode(inode, context.time);
@@ -128,7 +125,7 @@ impl ShardState {
             }
         }
         Ok(ClonedRange {
-            attributes: self.get_attributes(inode)?,
+            attributes: self.inodes.get_attributes(inode)?,
             length_bytes,
         })
     }
@@ -136,17 +133,18 @@ impl ShardState {
     /// Returns an upper bound of the bytes that a clone in `action` adds to a quota on this shard.
     pub fn find_clone_charge(&self, action: &Action) -> Option<(Account, u64)> {
         let describe_charge = |source: &CopySource, tree| {
-            let account = self.quota_table.get_account(source.permissions.uid, tree);
+            let account = self.quota_table().get_account(source.permissions.uid, tree);
             (source.attributes.inode.shard() == self.shard)
                 .then_some((account, source.attributes.allocated_bytes))
         };
         match action {
-            Action::Mutate(_, Change::CloneRange(request)) => {
-                Some((self.get_account(request.inode).ok()?, request.length_bytes))
-            }
+            Action::Mutate(_, Change::CloneRange(request)) => Some((
+                self.inodes.get_account(request.inode).ok()?,
+                request.length_bytes,
+            )),
             Action::Mutate(_, Change::Namespace(change)) => match &change.operation {
                 Operation::Clone(request) => {
-                    describe_charge(&request.source, self.get_tree(request.parent))
+                    describe_charge(&request.source, self.inodes.usage.get_tree(request.parent))
                 }
                 _ => None,
             },
@@ -160,8 +158,8 @@ impl ShardState {
 
     /// Whether another extent refers to a byte of `inode`.
     pub(super) fn has_shared_bytes(&self, inode: InodeId) -> bool {
-        !self.shared_ranges.is_empty()
-            && (self.list_extents(inode, 0..u64::MAX))
-                .any(|extent| self.shared_ranges.count_bytes(&extent, 2) > 0)
+        !self.segments.shared_ranges.is_empty()
+            && (self.extents.list_extents(inode, 0..u64::MAX))
+                .any(|extent| self.segments.shared_ranges.count_bytes(&extent, 2) > 0)
     }
 }

@@ -1,9 +1,7 @@
 //! The entries of a shard's log, and the results of applying them.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::clone::{CloneFile, CloneRange};
-use shinglefs_protocol::credit::Account;
 use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::{
     ChangeRange, CommitWrites, CreateInode, CreateLink, EntryTarget, ExpectedEntry, RemoveEntry,
@@ -15,9 +13,16 @@ use shinglefs_protocol::seal::ChangeSeals;
 use shinglefs_protocol::segment::{SegmentLayout, SegmentLease, Stream};
 use shinglefs_protocol::session::{RequestId, TermTime};
 use shinglefs_protocol::trash::RestoreEntry;
-use shinglefs_protocol::{Error, FileError, InodeId, SegmentId, SessionId, ShardId, TreeId};
+use shinglefs_protocol::{Error, InodeId, SegmentId, SessionId, ShardId, TreeId};
 
-use super::{HeldLock, HolderChanges, QuotaAction, ReleaseSegment, RulesVersion};
+use super::rules::RulesVersion;
+use super::tables::intents::ReadScope;
+use super::tables::lease_holders::HolderChanges;
+use super::tables::locks::HeldLock;
+use super::tables::segments::ZoneTask;
+use super::tables::segments::exclusive_leases::ReleaseSegment;
+use super::tables::sessions::RequestResult;
+use super::tables::trees::QuotaAction;
 use crate::transaction::{
     FinishTransaction, LeaseKey, PrepareTransaction, Step, TransactionId, Vote,
 };
@@ -109,13 +114,6 @@ pub struct Garbage {
     pub trash_horizon_ns: Option<u64>,
 }
 
-/// What the leader still has to do to a zone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum ZoneTask {
-    Finish,
-    Reset,
-}
-
 /// A session's request, whose result is recorded (I11).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
@@ -198,15 +196,6 @@ pub struct Participant {
     pub vote: Vote,
 }
 
-/// The recorded result of a session's request.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RequestResult {
-    /// The encoded response.
-    pub response: Result<Bytes, Box<Error>>,
-    /// The handle sequence and inode of a file that the request created and opened.
-    pub handle: Option<(u64, InodeId)>,
-}
-
 #[derive(Clone, Debug, PartialEq)]
 pub enum Applied {
     Done,
@@ -221,30 +210,27 @@ pub enum Applied {
     InodesReserved(InodeId),
 }
 
-/// Why a command had no effect.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Refusal {
-    Failed(Error),
-    /// An intent covers the state that the command needs.
-    Blocked,
-    /// The state has changed since the leader read it.
-    Outdated,
-    /// The command may exceed a quota, but other shards may have freed it since their last report.
-    UnconfirmedUsage,
-    /// The quotas have an inode left, but this shard has not been allotted it.
-    NoAllotment(Account),
-    /// A rename or link crosses the boundary of a tree after `last_scanned_tree`.
-    UnscannedTree,
-}
-
-impl From<Error> for Refusal {
-    fn from(error: Error) -> Self {
-        Self::Failed(error)
+impl Command {
+    pub(super) fn get_rules_version(&self) -> RulesVersion {
+        match (self.rules_version, self.max_removed_extent_count) {
+            (Some(version), _) => version,
+            (None, Some(_)) => RulesVersion::V2,
+            (None, None) => RulesVersion::V1,
+        }
     }
 }
 
-impl From<FileError> for Refusal {
-    fn from(error: FileError) -> Self {
-        Self::Failed(error.into())
+impl Change {
+    /// Returns the state on which a change of one inode must wait for intents.
+    pub(crate) fn find_blocking_scope(&self) -> Option<ReadScope<'static>> {
+        match self {
+            Self::SetAttributes {
+                request: SetAttributes { inode, .. },
+                ..
+            }
+            | Self::SetXattr(SetXattr { inode, .. })
+            | Self::SetLock(SetLock { inode, .. }) => Some(ReadScope::Inode(*inode)),
+            _ => None,
+        }
     }
 }

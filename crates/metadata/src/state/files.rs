@@ -1,37 +1,27 @@
 //! Changes to one inode: attributes, data and extended attributes.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use bytes::Bytes;
 use shinglefs_protocol::acl::AclKind;
 use shinglefs_protocol::file::{
     Attributes, ChangeRange, CommitWrites, FileKind, FileUpdate, LIFETIME_XATTR, MAX_EXTENT_COUNT,
     MAX_FILE_SIZE_BYTES, MAX_NAME_BYTES, MAX_XATTR_BYTES, Precondition, SetAttributes, SetXattr,
     Timestamp, XattrPrecondition, clear_privilege_bits, compute_change_time, is_modified_later,
 };
-use shinglefs_protocol::maintenance::{ExtentMove, RelocateExtents};
 use shinglefs_protocol::quota::Amount;
 use shinglefs_protocol::segment::{count_unmapped_bytes, hash_extents};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 
-use super::acls::apply_acl_change;
-use super::extents::ExtentOrigin;
-use super::inode::convert_to_timestamp;
-use super::legacy_history::recent_changes::DataChangeKind;
-use super::lifetime::parse_lifetime;
-use super::{Context, Refusal, RulesVersion, ShardState, check_condition};
-
-pub const MODE_MASK: u16 = 0o7777;
-/// The estimated memory of one extended attribute, without its name and value.
-const XATTR_OVERHEAD_BYTES: usize = 128;
-
-pub(super) fn get_range_end(offset: u64, length_bytes: u64) -> Result<u64, FileError> {
-    offset
-        .checked_add(length_bytes)
-        .filter(|end| *end <= MAX_FILE_SIZE_BYTES)
-        .ok_or(FileError::FileTooLarge)
-}
+use super::ShardState;
+use super::context::{Context, Refusal, check_condition};
+use super::rules::RulesVersion;
+use super::tables::acls::apply_acl_change;
+use super::tables::extent_location::{ExtentOrigin, get_range_end};
+use super::tables::inode::{MODE_MASK, convert_to_timestamp};
+use super::tables::legacy_history::recent_changes::DataChangeKind;
+use super::tables::lifetime::parse_lifetime;
+use super::tables::longevity::record_replacement;
+use super::tables::xattrs::{count_xattr_bytes, estimate_xattr_bytes};
 
 /// A buffered write does not undo the time of a later change. It advances that time if it changes a byte.
 fn compute_modification_time(
@@ -51,21 +41,10 @@ fn compute_modification_time(
     }
 }
 
-pub(super) fn count_xattr_bytes(xattrs: &[(Bytes, Bytes)]) -> usize {
-    xattrs
-        .iter()
-        .map(|(name, value)| name.len() + value.len())
-        .sum()
-}
-
-pub fn estimate_xattr_bytes(xattrs: &[(Bytes, Bytes)]) -> u64 {
-    (count_xattr_bytes(xattrs) + xattrs.len() * XATTR_OVERHEAD_BYTES) as u64
-}
-
 impl ShardState {
     /// Whether `request` changes what a directory lease covers.
     fn is_lease_affected(&self, request: &SetAttributes) -> bool {
-        self.get_inode(request.inode).is_ok_and(|inode| {
+        self.inodes.get_inode(request.inode).is_ok_and(|inode| {
             inode.kind == FileKind::Directory
                 && (request
                     .mode
@@ -81,8 +60,8 @@ impl ShardState {
         request: &SetAttributes,
         is_lease_expired: bool,
     ) -> Result<Attributes, Refusal> {
-        let attributes = self.get_attributes(request.inode)?;
-        self.check_unsealed(request.inode)?;
+        let attributes = self.inodes.get_attributes(request.inode)?;
+        self.inodes.seals.check_unsealed(request.inode)?;
         let mut actual = attributes.permissions();
         if self.rules_version < RulesVersion::V5 {
             actual.uid = attributes.uid;
@@ -95,12 +74,12 @@ impl ShardState {
             return Err(Refusal::Outdated);
         }
         if let Some(size_bytes) = request.size_bytes {
-            self.get_regular_file(request.inode)?;
+            self.inodes.get_regular_file(request.inode)?;
             get_range_end(0, size_bytes)?;
         }
         let mut mode = request.mode;
         if let Some(change) = &request.acls {
-            let old_xattrs = self.find_xattrs(request.inode);
+            let old_xattrs = self.inodes.find_xattrs(request.inode);
             let old_mode = mode.unwrap_or(attributes.mode);
             let (xattrs, new_mode) =
                 apply_acl_change(change, attributes.kind, old_xattrs.to_vec(), old_mode)?;
@@ -109,20 +88,28 @@ impl ShardState {
                 !(is_growing && context.is_at_memory_cap),
                 FileError::NoSpace,
             )?;
-            self.store_xattrs(request.inode, xattrs);
+            self.inodes.store_xattrs(request.inode, xattrs);
             mode = Some(new_mode);
         }
         if let Some(size_bytes) = request.size_bytes {
             if size_bytes == 0 {
-                self.record_replacement(request.inode, request.inode);
+                record_replacement(
+                    &mut self.inodes,
+                    &self.extents,
+                    &self.segments,
+                    request.inode,
+                    request.inode,
+                );
             }
             if size_bytes <= attributes.size_bytes {
-                self.release_reservation(request.inode, size_bytes..u64::MAX);
+                self.edit_extents()
+                    .release_reservation(request.inode, size_bytes..u64::MAX);
             }
-            self.unmap_range(request.inode, size_bytes..u64::MAX);
+            self.edit_extents()
+                .unmap_range(request.inode, size_bytes..u64::MAX);
         }
         if let Some(uid) = request.uid {
-            self.change_owner(request.inode, uid);
+            self.inodes.change_owner(request.inode, uid);
         }
         let has_range_leases = self.rules_version >= RulesVersion::V7;
         let inode = self.touch_inode(request.inode, context.time);
@@ -146,10 +133,10 @@ impl ShardState {
         if let Some(time) = request.modification_time {
             inode.modification_time_ns = time.to_nanoseconds();
         }
-        let attributes = self.get_attributes(request.inode)?;
+        let attributes = self.inodes.get_attributes(request.inode)?;
         if request.modification_time.is_some() {
             self.lease_holders.record_explicit_time(request.inode);
-            self.explicit_times.record_change(request.inode);
+            self.legacy_history.record_explicit_time(request.inode);
         }
         if let Some(size_bytes) = request.size_bytes {
             let (kind, end) = match size_bytes <= old_size_bytes {
@@ -158,9 +145,11 @@ impl ShardState {
             };
             self.lease_holders
                 .record_removal(request.inode, size_bytes..end);
-            self.record_removal(request.inode, size_bytes..end);
+            self.legacy_history
+                .record_removal(&mut self.inodes, request.inode, size_bytes..end);
             let range = (size_bytes < end).then_some(size_bytes..end);
-            self.record_data_change(request.inode, kind, range);
+            self.legacy_history
+                .record_data_change(&self.inodes, request.inode, kind, range);
         }
         Ok(attributes)
     }
@@ -170,24 +159,30 @@ impl ShardState {
         context: Context,
         request: &ChangeRange,
     ) -> Result<Attributes, FileError> {
-        let file = self.get_regular_file(request.inode)?;
-        self.check_unsealed(request.inode)?;
+        let file = self.inodes.get_regular_file(request.inode)?;
+        self.inodes.seals.check_unsealed(request.inode)?;
         check_condition(request.length_bytes > 0, FileError::InvalidArgument)?;
         let end = get_range_end(request.offset, request.length_bytes)?;
         let is_extended = request.is_size_extended && end > file.size_bytes;
         if request.is_hole_punched {
             if context.is_memory_exhausted {
-                let first = self.list_extents(request.inode, request.offset..end).next();
+                let first = self
+                    .extents
+                    .list_extents(request.inode, request.offset..end)
+                    .next();
                 let is_split = first.is_some_and(|extent| {
                     extent.file_offset < request.offset && extent.end_offset() > end
                 });
                 check_condition(!is_split, FileError::NoSpace)?;
             }
-            self.release_reservation(request.inode, request.offset..end);
-            self.unmap_range(request.inode, request.offset..end);
+            self.edit_extents()
+                .release_reservation(request.inode, request.offset..end);
+            self.edit_extents()
+                .unmap_range(request.inode, request.offset..end);
         }
         if request.is_reserved {
-            self.reserve_range(request.inode, request.offset..end);
+            self.edit_extents()
+                .reserve_range(request.inode, request.offset..end);
         }
         let file = self.touch_inode(request.inode, context.time);
         if request.is_privilege_cleared {
@@ -202,12 +197,21 @@ impl ShardState {
             if request.is_hole_punched {
                 self.lease_holders
                     .record_removal(request.inode, request.offset..end);
-                self.record_removal(request.inode, request.offset..end);
+                self.legacy_history.record_removal(
+                    &mut self.inodes,
+                    request.inode,
+                    request.offset..end,
+                );
             }
             let range = request.is_hole_punched.then_some(request.offset..end);
-            self.record_data_change(request.inode, DataChangeKind::Hole, range);
+            self.legacy_history.record_data_change(
+                &self.inodes,
+                request.inode,
+                DataChangeKind::Hole,
+                range,
+            );
         }
-        self.get_attributes(request.inode)
+        self.inodes.get_attributes(request.inode)
     }
 
     pub(super) fn commit_writes(
@@ -222,12 +226,13 @@ impl ShardState {
             return Err(Error::InvalidRequest { reason });
         }
         let extents = request.updates.iter().flat_map(|update| &update.extents);
-        self.validate_extents(session, &request.leases, extents.clone())?;
+        self.segments
+            .validate_extents(session, &request.leases, extents.clone())?;
         // A later update must not succeed after one that left a gap.
         let mut failures = BTreeMap::new();
         let results = request.updates.iter().map(|update| {
             let is_met = |precondition| self.is_precondition_met(update.inode, precondition);
-            if update.is_exclusive && self.is_overwrite(update)
+            if update.is_exclusive && self.extents.is_overwrite(update)
                 || !update.preconditions.iter().all(is_met)
             {
                 failures
@@ -244,37 +249,31 @@ impl ShardState {
             result
         });
         let results = results.collect();
-        self.commit_stripes(extents);
+        self.segments.commit_stripes(extents);
         Ok(results)
     }
 
     /// It holds for a missing file, whose update fails with another error.
     fn is_precondition_met(&self, inode: InodeId, precondition: &Precondition) -> bool {
-        (self.get_regular_file(inode).ok()).is_none_or(|file| match precondition {
+        (self.inodes.get_regular_file(inode).ok()).is_none_or(|file| match precondition {
             Precondition::DataVersion(version) => file.data_version == *version,
             Precondition::RangesUnchanged(_) => true,
             Precondition::Extents { range, hash } => {
                 range.start < range.end
                     && range.end <= file.size_bytes
-                    && hash_extents(self.list_extents(inode, range.clone()), range) == *hash
+                    && hash_extents(self.extents.list_extents(inode, range.clone()), range) == *hash
             }
-        })
-    }
-
-    fn is_overwrite(&self, update: &FileUpdate) -> bool {
-        update.extents.iter().any(|extent| {
-            let range = extent.file_offset
-                ..extent
-                    .file_offset
-                    .saturating_add(extent.length_bytes.into());
-            self.list_extents(update.inode, range).next().is_some()
         })
     }
 
     /// Returns the usage that `update` adds and the allowance for it, or `None` if no quota applies.
     fn compute_added_usage(&self, update: &FileUpdate) -> Option<(Amount, Amount)> {
-        let file = self.get_regular_file(update.inode).ok()?;
-        let allowance = self.find_allowance(file.uid, self.get_tree(update.inode))?;
+        let file = self.inodes.get_regular_file(update.inode).ok()?;
+        let allowance = self.inodes.usage.find_allowance(
+            self.rules_version,
+            file.uid,
+            self.inodes.usage.get_tree(update.inode),
+        )?;
         let base_offset = if update.is_append { file.size_bytes } else { 0 };
         let mut usage = match self.rules_version >= RulesVersion::V3 {
             true => file.get_uncharged_usage(),
@@ -283,8 +282,10 @@ impl ShardState {
         for extent in &update.extents {
             let start = get_range_end(base_offset, extent.file_offset).ok()?;
             let range = start..get_range_end(start, extent.length_bytes.into()).ok()?;
-            usage.bytes +=
-                count_unmapped_bytes(self.list_extents(update.inode, range.clone()), range);
+            usage.bytes += count_unmapped_bytes(
+                self.extents.list_extents(update.inode, range.clone()),
+                range,
+            );
         }
         Some((usage, allowance))
     }
@@ -310,8 +311,8 @@ impl ShardState {
         context: Context,
         update: &FileUpdate,
     ) -> Result<Attributes, FileError> {
-        let file = self.get_regular_file(update.inode)?;
-        self.check_unsealed(update.inode)?;
+        let file = self.inodes.get_regular_file(update.inode)?;
+        self.inodes.seals.check_unsealed(update.inode)?;
         let mut size_bytes = file.size_bytes;
         let origin = ExtentOrigin {
             data_version: file.data_version + 1,
@@ -334,15 +335,17 @@ impl ShardState {
         let is_exceeded = self.may_exceed_quota(std::slice::from_ref(update));
         check_condition(!is_exceeded, FileError::QuotaExceeded)?;
         if self.rules_version >= RulesVersion::V2 {
-            self.charge_unlinked_file(update.inode);
+            self.inodes.charge_unlinked_file(update.inode);
         }
-        self.record_repeated_ranges(update, base_offset);
+        self.lease_holders
+            .record_repeated_ranges(&self.extents, update, base_offset);
         for mut extent in update.extents.iter().copied() {
             extent.file_offset += base_offset;
-            self.map_extent_with_origin(update.inode, extent, origin);
-            self.counters.user_bytes_written += u64::from(extent.length_bytes);
+            self.edit_extents()
+                .map_extent_with_origin(update.inode, extent, origin);
+            self.segments.count_user_write(&extent);
         }
-        let old_attributes = self.get_attributes(update.inode)?;
+        let old_attributes = self.inodes.get_attributes(update.inode)?;
         let modification_time = compute_modification_time(
             old_attributes.modification_time,
             update,
@@ -359,75 +362,14 @@ impl ShardState {
         file.size_bytes = size_bytes;
         file.data_version += 1;
         file.modification_time_ns = modification_time.to_nanoseconds();
-        let attributes = self.get_attributes(update.inode)?;
-        self.record_update(update, base_offset);
+        let attributes = self.inodes.get_attributes(update.inode)?;
+        self.legacy_history
+            .record_update(&self.inodes, update, base_offset);
         if !update.is_time_implicit {
             self.lease_holders.record_explicit_time(update.inode);
-            self.explicit_times.record_change(update.inode);
+            self.legacy_history.record_explicit_time(update.inode);
         }
         Ok(attributes)
-    }
-
-    pub(super) fn relocate_extents(
-        &mut self,
-        session: SessionId,
-        request: &RelocateExtents,
-    ) -> Result<u64> {
-        for ExtentMove {
-            source,
-            destination,
-            ..
-        } in &request.moves
-        {
-            if (source.file_offset, source.length_bytes)
-                != (destination.file_offset, destination.length_bytes)
-                || get_range_end(source.file_offset, source.length_bytes.into()).is_err()
-                || source
-                    .stripe_offset
-                    .checked_add(source.length_bytes)
-                    .is_none()
-            {
-                let reason = format!("{source:?} cannot be relocated to {destination:?}");
-                return Err(Error::InvalidRequest { reason });
-            }
-        }
-        let destinations = request
-            .moves
-            .iter()
-            .map(|extent_move| &extent_move.destination);
-        self.validate_extents(session, &request.leases, destinations.clone())?;
-        let mut remapped_bytes = 0;
-        for ExtentMove {
-            inode,
-            source,
-            destination,
-        } in &request.moves
-        {
-            self.counters.cleaner_bytes_written += u64::from(destination.length_bytes)
-                - self.shared_ranges.count_bytes(destination, 0);
-            remapped_bytes += self.remap_extent(*inode, source, destination);
-        }
-        self.commit_stripes(destinations);
-        Ok(remapped_bytes)
-    }
-
-    pub fn get_xattrs(&self, inode: InodeId) -> Result<Vec<(Bytes, Bytes)>, FileError> {
-        self.get_inode(inode)?;
-        Ok(self.find_xattrs(inode).to_vec())
-    }
-
-    pub(super) fn find_xattrs(&self, inode: InodeId) -> &[(Bytes, Bytes)] {
-        self.xattrs.get(&inode).map_or(&[], |xattrs| xattrs)
-    }
-
-    pub(super) fn store_xattrs(&mut self, inode: InodeId, xattrs: Vec<(Bytes, Bytes)>) {
-        self.variable_bytes += estimate_xattr_bytes(&xattrs);
-        let previous = if xattrs.is_empty() {
-            self.xattrs.remove(&inode)
-        } else {
-            self.xattrs.insert(inode, Arc::new(xattrs))
-        };
-        self.variable_bytes -= previous.map_or(0, |xattrs| estimate_xattr_bytes(&xattrs));
     }
 
     pub(super) fn set_xattr(
@@ -441,8 +383,8 @@ impl ShardState {
             value,
             precondition,
         } = request;
-        let mut xattrs = self.get_xattrs(inode)?;
-        self.check_unsealed(inode)?;
+        let mut xattrs = self.inodes.get_xattrs(inode)?;
+        self.inodes.seals.check_unsealed(inode)?;
         check_condition(
             !name.is_empty() && !name.contains(&0) && AclKind::from_xattr_name(&name).is_none(),
             FileError::InvalidArgument,
@@ -468,7 +410,7 @@ impl ShardState {
                 FileError::AttributeTooLarge,
             )?;
         }
-        self.store_xattrs(inode, xattrs);
+        self.inodes.store_xattrs(inode, xattrs);
         self.touch_inode(inode, context.time);
         Ok(())
     }

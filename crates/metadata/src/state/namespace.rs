@@ -9,19 +9,21 @@ use bytes::Bytes;
 use shinglefs_protocol::clone::CloneFile;
 use shinglefs_protocol::file::{
     CreateInode, CreateLink, CreatedEntry, EntryTarget, FileKind, MAX_SYMLINK_BYTES, RemoveEntry,
-    RenameEntry, RenameMode,
+    RenameEntry, RenameMode, Timestamp,
 };
 use shinglefs_protocol::trash::RestoreEntry;
 use shinglefs_protocol::{FileError, InodeId, MAX_SHARD_COUNT, ShardId};
 
-use super::acls::{inherit_permissions, list_inherited_xattrs};
-use super::entries::{is_directory, validate_name};
-use super::files::MODE_MASK;
-use super::inode::{ANONYMOUS_BIT, Inode};
-use super::{
-    Context, NamespaceChange, Operation, ReadScope, Refusal, RequestResult, RulesVersion,
-    ShardState, check_condition,
-};
+use super::ShardState;
+use super::command::{NamespaceChange, Operation};
+use super::context::{Context, Refusal, check_condition};
+use super::rules::RulesVersion;
+use super::tables::acls::{inherit_permissions, list_inherited_xattrs};
+use super::tables::directories::{is_directory, validate_name};
+use super::tables::inode::{ANONYMOUS_BIT, Inode, MODE_MASK};
+use super::tables::intents::ReadScope;
+use super::tables::link_log::find_linked_file;
+use super::tables::sessions::RequestResult;
 use crate::transaction::{LeaseKey, NewInode, Step};
 
 const SETGID_BIT: u16 = 0o2000;
@@ -112,9 +114,10 @@ fn check_expected_entries(change: &NamespaceChange, steps: &[Step]) -> Result<()
 impl ShardState {
     /// Reads an entry in order to change it.
     pub fn read_entry(&self, parent: InodeId, name: &[u8]) -> Result<Option<EntryTarget>, Refusal> {
-        self.check_unblocked(ReadScope::Entry(parent, name))?;
+        self.intents
+            .check_unblocked(ReadScope::Entry(parent, name))?;
         let target = self.find_entry(parent, name)?;
-        check_condition(!self.orphans.contains(&parent), FileError::NotFound)?;
+        check_condition(!self.orphans().contains(&parent), FileError::NotFound)?;
         Ok(target)
     }
 
@@ -172,8 +175,8 @@ impl ShardState {
         if let Some(inode) = change.reserved_inode {
             let is_reserved = shard == self.shard
                 && inode.shard() == shard
-                && (1..=self.counters.last_sequence).contains(&inode.sequence())
-                && self.get_inode(inode).is_err();
+                && (1..=self.last_sequence).contains(&inode.sequence())
+                && self.inodes.get_inode(inode).is_err();
             check_condition(
                 is_reserved && !is_anonymous(request),
                 FileError::InvalidArgument,
@@ -188,18 +191,26 @@ impl ShardState {
             gid: request.gid,
             device_number: request.device_number,
             symlink_target: request.symlink_target.clone(),
-            lifetime: self.infer_lifetime(request.parent, change.creation_time),
+            lifetime: self.directories.infer_lifetime(
+                &self.inodes,
+                request.parent,
+                change.creation_time,
+            ),
             lifetime_xattr: None,
             hash_seed: change.hash_seed,
             time: change.creation_time,
-            tree: self.get_tree(request.parent),
+            tree: self.inodes.usage.get_tree(request.parent),
             writer: change.writer,
             inherited_acl: None,
         };
         if let Some(umask) = request.umask {
-            inherit_permissions(&mut template, self.find_xattrs(request.parent), umask)?;
+            inherit_permissions(
+                &mut template,
+                self.inodes.find_xattrs(request.parent),
+                umask,
+            )?;
         }
-        let parent = self.get_inode(request.parent)?;
+        let parent = self.inodes.get_inode(request.parent)?;
         if parent.mode & SETGID_BIT != 0 {
             template.gid = parent.gid;
         }
@@ -210,13 +221,13 @@ impl ShardState {
         }
         if request.kind == FileKind::Directory {
             template.mode |= parent.mode & SETGID_BIT;
-            template.lifetime_xattr = self.find_lifetime_xattr(request.parent).cloned();
+            template.lifetime_xattr = self.inodes.find_lifetime_xattr(request.parent).cloned();
         }
         // Only the local step holds the id, so the plan of a participant is the same before its vote.
         let target = EntryTarget {
             inode: (change.reserved_inode)
                 .or(find_remote_inode(change))
-                .unwrap_or(InodeId::new(shard, self.counters.last_sequence + 1)),
+                .unwrap_or(InodeId::new(shard, self.last_sequence + 1)),
             kind: request.kind,
         };
         Ok(vec![
@@ -234,7 +245,7 @@ impl ShardState {
         check_condition(existing.is_none(), FileError::AlreadyExists)?;
         let target = EntryTarget {
             inode: find_remote_inode(change)
-                .unwrap_or(InodeId::new(self.shard, self.counters.last_sequence + 1)),
+                .unwrap_or(InodeId::new(self.shard, self.last_sequence + 1)),
             kind: FileKind::Regular,
         };
         Ok(vec![
@@ -255,7 +266,7 @@ impl ShardState {
             .participants
             .first()
             .and_then(|found| found.vote.linked_attributes);
-        let attributes = remote.or(self.get_attributes(request.inode).ok());
+        let attributes = remote.or(self.inodes.get_attributes(request.inode).ok());
         let kind = attributes.map_or(FileKind::Regular, |attributes| attributes.kind);
         let target = EntryTarget {
             inode: request.inode,
@@ -300,7 +311,7 @@ impl ShardState {
             create_entry_step(request.parent, &request.name, None, Some(target)),
             Step::RestoreLink {
                 inode: target.inode,
-                tree: self.get_tree(request.parent),
+                tree: self.inodes.usage.get_tree(request.parent),
             },
         ])
     }
@@ -368,7 +379,7 @@ impl ShardState {
             steps.push(Step::MoveInode {
                 inode,
                 new_parent,
-                tree: self.get_tree(*source_parent),
+                tree: self.inodes.usage.get_tree(*source_parent),
             });
         }
         if !directory_moves.is_empty() {
@@ -417,25 +428,30 @@ impl ShardState {
             return Err(Refusal::Outdated);
         }
         self.check_tree_boundary(change, &plan)?;
-        self.check_inode_quotas(context, &plan.local_steps)?;
+        self.inodes
+            .check_inode_quotas(context, self.rules_version, &plan.local_steps)?;
         if change.reserved_inode.is_none()
             && (plan.local_steps.iter()).any(|step| step.find_new_inode().is_some())
         {
-            self.counters.last_sequence += 1;
+            self.last_sequence += 1;
         }
         self.create_clones(&plan.local_steps);
-        self.reset_restored_trees(&plan.local_steps);
-        let sequence =
-            (change.reserved_inode).map_or(self.counters.last_sequence, InodeId::sequence);
+        self.revive_restored_inodes(&plan.local_steps);
+        let sequence = (change.reserved_inode).map_or(self.last_sequence, InodeId::sequence);
         self.apply_steps(&plan.local_steps, sequence, context.time);
         self.record_coordinated_links(change, &plan.local_steps, context.time);
         if !change.participants.is_empty() {
-            self.record_applied_transaction(change.transaction, &plan.local_steps);
+            self.link_log.record_applied_transaction(
+                self.rules_version,
+                change.transaction,
+                &plan.local_steps,
+            );
             let votes = change
                 .participants
                 .iter()
                 .map(|found| (found.shard, found.vote.intent_sequence));
-            self.decisions.insert(change.transaction, votes.collect());
+            self.intents
+                .insert_decision(change.transaction, votes.collect());
         }
         Ok(match &change.operation {
             Operation::Create(request) => {
@@ -461,17 +477,23 @@ impl ShardState {
                     .iter()
                     .any(|found| found.vote.is_young_directory_removed)
                 {
-                    self.record_young_directory(request.parent, context.time);
+                    self.directories.record_young_directory(
+                        &self.inodes,
+                        request.parent,
+                        context.time,
+                    );
                 }
-                RequestResult::new(&self.get_attributes(request.parent)?)
+                RequestResult::new(&self.inodes.get_attributes(request.parent)?)
             }
-            Operation::Clone(request) => RequestResult::new(&self.get_attributes(request.parent)?),
+            Operation::Clone(request) => {
+                RequestResult::new(&self.inodes.get_attributes(request.parent)?)
+            }
             Operation::Restore(request) => {
                 self.trash.remove_entry(request.parent, request.time_ns);
                 RequestResult::new(&())
             }
             Operation::Rename(request) => {
-                RequestResult::new(&self.get_attributes(request.source_parent)?)
+                RequestResult::new(&self.inodes.get_attributes(request.source_parent)?)
             }
         })
     }
@@ -495,15 +517,14 @@ impl ShardState {
         name: &[u8],
     ) -> Result<CreatedEntry, FileError> {
         let inode = if name.is_empty() {
-            find_remote_inode(change)
-                .unwrap_or(InodeId::new(self.shard, self.counters.last_sequence))
+            find_remote_inode(change).unwrap_or(InodeId::new(self.shard, self.last_sequence))
         } else {
             self.find_entry(parent, name)?
                 .ok_or(FileError::NotFound)?
                 .inode
         };
         let attributes = match plan.prepared_steps.values().flatten().next() {
-            None => self.get_attributes(inode)?,
+            None => self.inodes.get_attributes(inode)?,
             Some(Step::CreateInode(template)) => {
                 Inode::new(template).to_attributes(inode, &list_inherited_xattrs(template))
             }
@@ -514,11 +535,68 @@ impl ShardState {
         };
         Ok(CreatedEntry {
             attributes,
-            lifetime: self.infer_lifetime(parent, change.creation_time),
-            parent_attributes: self.get_attributes(parent)?,
+            lifetime: self
+                .directories
+                .infer_lifetime(&self.inodes, parent, change.creation_time),
+            parent_attributes: self.inodes.get_attributes(parent)?,
             allowed_bytes: (self.rules_version < RulesVersion::V7)
-                .then(|| self.find_allowed_bytes(parent, attributes.uid))
-                .flatten(),
+                .then(|| {
+                    self.inodes.usage.find_allowance(
+                        self.rules_version,
+                        attributes.uid,
+                        self.inodes.usage.get_tree(parent),
+                    )
+                })
+                .flatten()
+                .map(|allowance| allowance.bytes),
         })
+    }
+
+    /// Records a new link on this shard to a file of another one. `steps` are those of `change`.
+    fn record_coordinated_links(
+        &mut self,
+        change: &NamespaceChange,
+        steps: &[Step],
+        time: Timestamp,
+    ) {
+        for inode in steps.iter().filter_map(find_linked_file) {
+            let peer = match &change.operation {
+                Operation::Link(_) | Operation::Restore(_) => inode.shard(),
+                // An exchange moves the target's file to this shard.
+                Operation::Rename(request) => request.target_parent.shard(),
+                Operation::Create(_) | Operation::Clone(_) | Operation::Remove(_) => return,
+            };
+            self.link_log.record_link_change(
+                self.rules_version,
+                change.transaction,
+                inode,
+                peer,
+                time,
+            );
+        }
+    }
+
+    /// Fails if `change` renames or links from one tree to another.
+    fn check_tree_boundary(&self, change: &NamespaceChange, plan: &Plan) -> Result<(), Refusal> {
+        let tree = match &change.operation {
+            Operation::Link(request) => self.inodes.usage.get_tree(request.parent),
+            Operation::Rename(request) => self.inodes.usage.get_tree(request.source_parent),
+            _ => return Ok(()),
+        };
+        let remote_trees = change
+            .participants
+            .iter()
+            .flat_map(|found| &found.vote.trees);
+        let mut trees = self
+            .inodes
+            .usage
+            .list_step_trees(&plan.local_steps)
+            .chain(remote_trees.copied());
+        let is_unscanned = |tree| change.last_scanned_tree.is_some_and(|last| tree > last);
+        match trees.find(|other| !self.quota_table().is_same_tree(tree, *other)) {
+            None => Ok(()),
+            Some(other) if is_unscanned(tree.max(other)) => Err(Refusal::UnscannedTree),
+            Some(_) => Err(FileError::CrossesQuotaTrees.into()),
+        }
     }
 }

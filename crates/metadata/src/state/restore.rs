@@ -1,10 +1,10 @@
 //! What changes when a shard starts again from an earlier state.
 
-use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::maintenance::NamespaceRepair;
 
-use super::{ReadScope, ShardState};
+use super::ShardState;
+use super::tables::intents::ReadScope;
 
 /// Sequence numbers continue at `term << RESTORED_SEQUENCE_SHIFT`. A term has 22 bits, and a mount
 /// uses bit 51 of an inode id.
@@ -16,31 +16,31 @@ impl ShardState {
     pub(super) fn prepare_restored_state(&mut self, term: u64) {
         self.provisional_log = None;
         let sequence = term << RESTORED_SEQUENCE_SHIFT;
-        self.counters.last_sequence = sequence;
-        self.counters.last_session_sequence = sequence;
+        self.last_sequence = sequence;
+        self.sessions.set_last_sequence(sequence);
         // A replica has no time of its own.
-        let inodes = self.inodes.iter_from(InodeId::default());
-        let change_time_ns = inodes.map(|(_, inode)| inode.change_time_ns).max();
-        self.loss_time_ns.get_or_insert(change_time_ns.unwrap_or(0));
-        let ids = Vec::from_iter(self.inodes.iter_from(InodeId::default()).map(|(id, _)| *id));
-        for id in ids {
-            self.inodes
-                .get_mut(&id)
-                .expect("the inode was just listed")
-                .data_version = sequence;
-        }
+        let change_times_ns = self
+            .inodes
+            .list_records()
+            .map(|(_, inode)| inode.change_time_ns);
+        self.loss_time_ns
+            .get_or_insert(change_times_ns.max().unwrap_or(0));
+        self.inodes.set_all_data_versions(sequence);
         // The recovery has changed the losses of the columns that it adopted, but not their totals.
-        for (id, segment) in self.segments.clone() {
+        for (id, segment) in self.segments.rows().clone() {
             if let Some((&column, loss)) = segment.list_losses().next() {
-                self.set_column_loss(id, column, loss.clone());
+                self.segments.set_column_loss(
+                    id,
+                    column,
+                    loss.clone(),
+                    self.extents.list_segment_extents(id, None),
+                );
             }
         }
         // The sessions' results are incomplete (I11), and open segments have been appended to (I6).
-        self.end_sessions(&self.list_sessions());
-        for segment in self.open_segments.clone() {
-            self.seal_segment(segment);
-        }
-        self.free_emptied_segments();
+        self.end_sessions(&self.sessions.list_sessions());
+        self.segments.seal_all_segments();
+        self.segments.free_emptied_segments(&mut self.trash);
     }
 
     pub fn loss_time_ns(&self) -> Option<i64> {
@@ -48,7 +48,7 @@ impl ShardState {
     }
 
     pub(super) fn repair_namespace(&mut self, time: Timestamp, repairs: Vec<NamespaceRepair>) {
-        self.seal_change_count += 1;
+        self.inodes.seals.count_change();
         for repair in repairs {
             match repair {
                 NamespaceRepair::SetEntry {
@@ -58,7 +58,14 @@ impl ShardState {
                     target,
                 } => {
                     if self.read_entry(parent, &name) == Ok(expected) {
-                        self.set_entry(parent, &name, target, time);
+                        self.directories.set_entry(
+                            &mut self.inodes,
+                            self.rules_version,
+                            parent,
+                            &name,
+                            target,
+                            time,
+                        );
                     }
                 }
                 NamespaceRepair::SetLinks {
@@ -67,17 +74,21 @@ impl ShardState {
                     link_count,
                     parent,
                 } => {
-                    let change_time = self.get_attributes(inode).map(|found| found.change_time);
+                    let change_time = self
+                        .inodes
+                        .get_attributes(inode)
+                        .map(|found| found.change_time);
                     if change_time != Ok(expected_change_time)
                         || link_count == 0
-                        || self.is_blocked(ReadScope::InodeAndEntries(inode), u64::MAX)
+                        || self
+                            .intents
+                            .is_blocked(ReadScope::InodeAndEntries(inode), u64::MAX)
                     {
                         continue;
                     }
-                    if let Some(directory) = self.get_directory_mut(inode) {
-                        directory.parent = parent;
-                    }
-                    self.set_link_count(inode, link_count, time);
+                    self.directories.set_parent(inode, parent);
+                    self.inodes
+                        .set_link_count(inode, link_count, time, self.rules_version);
                 }
                 NamespaceRepair::FinishRecovery => self.loss_time_ns = None,
             }

@@ -21,26 +21,49 @@ use shinglefs_protocol::session::TermTime;
 use shinglefs_protocol::{Error, InodeId, Result, SegmentId, SessionId, ShardId, TreeId, codec};
 use shinglefs_replication::StateMachine;
 
-use super::entries::{Directory, Entry};
-use super::extents::ExtentLocation;
-use super::inode::{Inode, MANY_EXTENTS_COUNT};
-use super::intents::Intent;
-use super::lease_holders::{ExpiredHolder, HolderKey};
-use super::locks::HeldLock;
-use super::paged_map::Page;
-use super::quotas::TreeScan;
-use super::recent_changes::{ChangeKey, RecentChange};
-use super::removed_ranges::{RemovalKey, RemovedRange};
-use super::seals::SealKey;
-use super::sessions::Session;
-use super::shared_ranges::SharedRow;
-use super::trash_tables::TrashRecord;
-use super::{Command, Counters, RequestResult, RulesVersion, ShardState, ZoneTask};
+use super::ShardState;
+use super::command::Command;
+use super::rules::RulesVersion;
+use super::tables::directories::{Directory, Entry};
+use super::tables::extent_location::ExtentLocation;
+use super::tables::extents::ExtentRows;
+use super::tables::inode::Inode;
+use super::tables::inodes::InodeRows;
+use super::tables::intents::Intent;
+use super::tables::lease_holders::{ExpiredHolder, HolderKey};
+use super::tables::legacy_history::recent_changes::{ChangeKey, RecentChange};
+use super::tables::legacy_history::removed_ranges::{RemovalKey, RemovedRange};
+use super::tables::locks::HeldLock;
+use super::tables::paged_map::Page;
+use super::tables::seals::SealKey;
+use super::tables::segments::shared_ranges::SharedRow;
+use super::tables::segments::{SegmentCounters, ZoneTask};
+use super::tables::sessions::{RequestResult, Session, SessionRows};
+use super::tables::trash::TrashRecord;
+use super::tables::trees::TreeScan;
 use crate::transaction::TransactionId;
 
 /// A chunk ends with the first record that takes it above this size.
 const CHUNK_SIZE_BYTES: usize = 896 << 10;
 const ARRAY_32_MARKER: u8 = 0xdd;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Counters {
+    /// The latest inode or intent sequence number.
+    last_sequence: u64,
+    last_session_sequence: u64,
+    column_block_count: u32,
+    user_bytes_written: u64,
+    cleaner_bytes_written: u64,
+    repair_bytes_written: u64,
+    #[serde(default)]
+    lost_bytes: u64,
+    #[serde(default)]
+    started_scan_count: u64,
+    /// The directories from this one on await a rescan. A state of an earlier release starts with one.
+    #[serde(default)]
+    rescan_cursor: InodeId,
+}
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -114,91 +137,131 @@ impl SnapshotChunk {
     }
 }
 
+fn wrap_pairs<K, V>(
+    rows: impl IntoIterator<Item = (K, V)>,
+    wrap: fn(K, V) -> Record,
+) -> impl Iterator<Item = Record> {
+    rows.into_iter().map(move |(key, value)| wrap(key, value))
+}
+
 impl ShardState {
+    fn collect_counters(&self) -> Counters {
+        let segment_counters = self.segments.counters();
+        Counters {
+            last_sequence: self.last_sequence,
+            last_session_sequence: self.sessions.last_sequence(),
+            column_block_count: segment_counters.column_block_count,
+            user_bytes_written: segment_counters.user_bytes_written,
+            cleaner_bytes_written: segment_counters.cleaner_bytes_written,
+            repair_bytes_written: segment_counters.repair_bytes_written,
+            lost_bytes: segment_counters.lost_bytes,
+            started_scan_count: self.tree_scans.started_scan_count(),
+            rescan_cursor: self.tree_scans.rescan_cursor(),
+        }
+    }
+
+    fn restore_counters(&mut self, counters: Counters) {
+        self.last_sequence = counters.last_sequence;
+        self.sessions
+            .set_last_sequence(counters.last_session_sequence);
+        self.segments.set_counters(SegmentCounters {
+            column_block_count: counters.column_block_count,
+            user_bytes_written: counters.user_bytes_written,
+            cleaner_bytes_written: counters.cleaner_bytes_written,
+            repair_bytes_written: counters.repair_bytes_written,
+            lost_bytes: counters.lost_bytes,
+        });
+        self.tree_scans
+            .restore_counters(counters.started_scan_count, counters.rescan_cursor);
+    }
+
+    /// The order is part of the digest by which replicas compare their states.
     fn into_records(self) -> impl Iterator<Item = Record> + Send {
-        let changes = self.list_snapshot_changes().into_iter();
-        let directories = self.directories.into_iter();
-        let tasks = self.zone_tasks.into_iter();
-        let ranges = self.discarded_ranges.into_ranges();
-        let quotas = self.quota_table.quotas.into_iter();
-        let remote_usage = self.quota_table.remote_usage.into_iter();
-        let allotments = self.quota_table.allotments.into_iter();
-        let scans = self.tree_scans.into_iter();
-        let seal_pages = self.seals.into_pages();
-        std::iter::once(Record::Counters(self.counters))
+        let counters = self.collect_counters();
+        let changes = self
+            .legacy_history
+            .list_snapshot_changes(&self.inodes, self.estimate_memory_bytes());
+        let InodeRows {
+            inodes,
+            symlinks,
+            xattrs,
+            seals,
+            usage,
+        } = self.inodes.into_rows();
+        let (quota_table, inode_trees, other_trees) = usage.into_rows();
+        let (directories, entries) = self.directories.into_rows();
+        let ExtentRows {
+            extents,
+            segment_index,
+            discarded_ranges,
+            reservations,
+        } = self.extents.into_rows();
+        let (segments, zone_tasks, shared_ranges) = self.segments.into_rows();
+        let SessionRows {
+            sessions,
+            idle_times,
+            results,
+        } = self.sessions.into_rows();
+        let (locks, lock_queues) = self.locks.into_rows();
+        let (live_holders, expired_holders) = self.lease_holders.into_rows();
+        let (intents, decisions) = self.intents.into_rows();
+        let (link_changes, applied_transactions) = self.link_log.into_rows();
+        let (scans, link_searches) = self.tree_scans.into_rows();
+        let (removed_ranges, explicit_times) = self.legacy_history.into_rows();
+        std::iter::once(Record::Counters(counters))
             .chain(self.active_rules.map(Record::ActiveRules))
-            .chain(self.extents.into_pages().map(Record::Extents))
-            .chain(self.segment_index.into_pages().map(Record::SegmentIndex))
+            .chain(extents.into_pages().map(Record::Extents))
+            .chain(segment_index.into_pages().map(Record::SegmentIndex))
             // The usage is derived from the inodes, by these three tables.
-            .chain(quotas.map(|(key, quota)| Record::Quota(key, quota)))
-            .chain(self.inode_trees.into_pages().map(Record::InodeTrees))
-            .chain(self.other_trees.into_iter().map(Record::OtherTrees))
-            .chain(self.inodes.into_pages().map(Record::Inodes))
-            .chain(self.entries.into_pages().map(Record::Entries))
-            .chain(directories.map(|(id, directory)| Record::Directory(id, directory)))
-            .chain(
-                self.symlinks
-                    .into_iter()
-                    .map(|(id, target)| Record::Symlink(id, target)),
-            )
-            .chain(
-                self.xattrs
-                    .into_iter()
-                    .map(|(id, xattrs)| Record::Xattrs(id, xattrs)),
-            )
-            .chain(
-                self.locks
-                    .into_iter()
-                    .map(|(id, locks)| Record::Locks(id, locks)),
-            )
-            .chain(
-                self.segments
-                    .into_iter()
-                    .map(|(_, segment)| Record::Segment(segment)),
-            )
-            .chain(tasks.map(|(location, task)| Record::ZoneTask(location, task)))
-            .chain(
-                self.sessions
-                    .into_iter()
-                    .map(|(id, session)| Record::Session(id, session)),
-            )
-            .chain(
-                self.results
-                    .into_iter()
-                    .map(|(key, result)| Record::Result(key, result)),
-            )
-            .chain(
-                self.intents
-                    .into_iter()
-                    .map(|(id, intent)| Record::Intent(id, intent)),
-            )
-            .chain(
-                self.decisions
-                    .into_iter()
-                    .map(|(id, votes)| Record::Decision(id, votes)),
-            )
-            .chain(ranges.map(|(id, range)| Record::DiscardedRange(id, range)))
-            .chain(remote_usage.map(|(key, usage)| Record::RemoteUsage(key, usage)))
-            .chain(scans.map(|(id, scan)| Record::TreeScan(id, scan)))
+            .chain(wrap_pairs(quota_table.quotas().clone(), Record::Quota))
+            .chain(inode_trees.into_pages().map(Record::InodeTrees))
+            .chain(other_trees.into_iter().map(Record::OtherTrees))
+            .chain(inodes.into_pages().map(Record::Inodes))
+            .chain(entries.into_pages().map(Record::Entries))
+            .chain(wrap_pairs(directories, Record::Directory))
+            .chain(wrap_pairs(symlinks, Record::Symlink))
+            .chain(wrap_pairs(xattrs, Record::Xattrs))
+            .chain(wrap_pairs(locks, Record::Locks))
+            .chain(wrap_pairs(segments, |_, segment| Record::Segment(segment)))
+            .chain(wrap_pairs(zone_tasks, Record::ZoneTask))
+            .chain(wrap_pairs(sessions, Record::Session))
+            .chain(wrap_pairs(results, Record::Result))
+            .chain(wrap_pairs(intents, Record::Intent))
+            .chain(wrap_pairs(decisions, Record::Decision))
+            .chain(wrap_pairs(
+                discarded_ranges.into_ranges(),
+                Record::DiscardedRange,
+            ))
+            .chain(wrap_pairs(
+                quota_table.remote_usage().clone(),
+                Record::RemoteUsage,
+            ))
+            .chain(wrap_pairs(scans, Record::TreeScan))
             .chain(self.trash.into_records().map(Record::Trash))
-            .chain(self.idle_times.into_iter().map(Record::IdleTime))
-            .chain(self.lock_queues.into_iter().map(Record::LockQueue))
-            .chain(self.link_searches.into_iter().map(Record::LinkSearch))
-            .chain(self.link_changes.into_iter().map(Record::LinkChange))
-            .chain((self.applied_transactions.into_iter()).map(Record::AppliedTransaction))
-            .chain(self.removed_ranges.into_rows().map(Record::RemovedRange))
-            .chain(self.explicit_times.into_rows().map(Record::ExplicitTime))
-            .chain(changes.map(Record::RecentChange))
-            .chain(self.reservations.into_rows().map(Record::Reservation))
-            .chain(allotments.map(Record::Allotment))
-            .chain(self.lease_holders.live.into_iter().map(Record::LeaseHolder))
-            .chain((self.lease_holders.expired.into_iter()).map(Record::ExpiredHolder))
+            .chain(idle_times.into_iter().map(Record::IdleTime))
+            .chain(lock_queues.into_iter().map(Record::LockQueue))
+            .chain(link_searches.into_iter().map(Record::LinkSearch))
+            .chain(link_changes.into_iter().map(Record::LinkChange))
             .chain(
-                seal_pages
-                    .filter(|page| !page.items.is_empty())
-                    .map(Record::Seals),
+                applied_transactions
+                    .into_iter()
+                    .map(Record::AppliedTransaction),
             )
-            .chain(self.shared_ranges.into_rows().map(Record::SharedRange))
+            .chain(removed_ranges.into_rows().map(Record::RemovedRange))
+            .chain(explicit_times.into_rows().map(Record::ExplicitTime))
+            .chain(changes.into_iter().map(Record::RecentChange))
+            .chain(reservations.into_rows().map(Record::Reservation))
+            .chain(
+                quota_table
+                    .allotments()
+                    .clone()
+                    .into_iter()
+                    .map(Record::Allotment),
+            )
+            .chain(live_holders.into_iter().map(Record::LeaseHolder))
+            .chain(expired_holders.into_iter().map(Record::ExpiredHolder))
+            .chain(seals.into_pages().map(Record::Seals))
+            .chain(shared_ranges.into_rows().map(Record::SharedRange))
             .chain(self.peak_memory_bytes.map(Record::PeakMemory))
             .chain(self.loss_time_ns.map(Record::LossTime))
     }
@@ -247,59 +310,65 @@ impl ShardState {
             Record::Counters(counters) => {
                 // The root shard's initial state has the root directory.
                 self.inodes = Default::default();
-                self.quota_table = Default::default();
-                self.counters = counters;
+                self.restore_counters(counters);
             }
             Record::Inodes(page) => {
                 for (id, inode) in page.items.iter() {
-                    self.update_usage(*id, None, Some(inode));
-                    if inode.link_count == 0 {
-                        self.orphans.insert(*id);
-                    }
-                    if inode.extent_count >= MANY_EXTENTS_COUNT {
-                        self.many_extent_inodes.insert(*id);
-                    }
+                    self.extents.restore_extent_count(*id, inode.extent_count);
                 }
-                return self.inodes.append_page(page);
+                return self.inodes.restore_page(page);
             }
-            Record::Entries(page) => {
-                for (_, entry) in page.items.iter() {
-                    self.variable_bytes += entry.estimate_heap_bytes();
-                }
-                return self.entries.append_page(page);
+            Record::Entries(page) => return self.directories.restore_page(page),
+            Record::Extents(page) => return self.extents.restore_page(page),
+            Record::SegmentIndex(page) => return self.extents.restore_index_page(page),
+            Record::Directory(id, directory) => self.directories.insert_directory(id, directory),
+            Record::Symlink(id, target) => self.inodes.insert_symlink(id, target),
+            Record::Xattrs(id, xattrs) => {
+                self.inodes.store_xattrs(id, Arc::unwrap_or_clone(xattrs))
             }
-            Record::Extents(page) => return self.extents.append_page(page),
-            Record::SegmentIndex(page) => return self.segment_index.append_page(page),
-            Record::Directory(id, directory) => self.insert_directory(id, directory),
-            Record::Symlink(id, target) => self.insert_symlink(id, target),
-            Record::Xattrs(id, xattrs) => self.store_xattrs(id, Arc::unwrap_or_clone(xattrs)),
-            Record::Locks(id, locks) => self.store_locks(id, Arc::unwrap_or_clone(locks)),
-            Record::Segment(segment) => self.insert_segment(segment),
-            Record::ZoneTask(location, task) => _ = self.zone_tasks.insert(location, task),
-            Record::Session(id, session) => _ = self.sessions.insert(id, session),
-            Record::Result(key, result) => self.insert_result(key, result),
-            Record::Intent(id, intent) => self.insert_intent(id, intent),
-            Record::Decision(id, votes) => _ = self.decisions.insert(id, votes),
-            Record::DiscardedRange(id, range) => self.discarded_ranges.insert_range(id, range),
-            Record::Quota(key, quota) => _ = self.quota_table.quotas.insert(key, quota),
-            Record::RemoteUsage(key, usage) => _ = self.quota_table.remote_usage.insert(key, usage),
-            Record::InodeTrees(page) => return self.inode_trees.append_page(page),
-            Record::Seals(page) => return self.seals.append_page(page),
-            Record::TreeScan(id, scan) => _ = self.tree_scans.insert(id, scan),
-            Record::IdleTime((id, seconds)) => _ = self.idle_times.insert(id, seconds),
-            Record::LockQueue((id, waiters)) => _ = self.lock_queues.insert(id, waiters),
-            Record::LinkSearch((id, generation)) => _ = self.link_searches.insert(id, generation),
-            Record::LinkChange(change) => _ = self.link_changes.insert(change),
-            Record::AppliedTransaction(id) => self.applied_transactions.push_back(id),
-            Record::RemovedRange((key, row)) => self.removed_ranges.insert_row(key, row),
-            Record::ExplicitTime((id, time)) => self.explicit_times.insert_row(id, time),
-            Record::RecentChange((key, change)) => self.recent_changes.insert_row(key, change),
-            Record::Reservation((id, range)) => self.reservations.restore_row(id, range),
-            Record::Allotment((key, amount)) => _ = self.quota_table.allotments.insert(key, amount),
-            Record::OtherTrees((id, trees)) => _ = self.other_trees.insert(id, trees),
-            Record::LeaseHolder(key) => _ = self.lease_holders.live.insert(key),
-            Record::ExpiredHolder((key, row)) => _ = self.lease_holders.expired.insert(key, row),
-            Record::SharedRange(row) => self.shared_ranges.restore_row(row),
+            Record::Locks(id, locks) => self.locks.store_locks(id, Arc::unwrap_or_clone(locks)),
+            Record::Segment(segment) => self.segments.insert_segment(segment),
+            Record::ZoneTask(location, task) => self.segments.insert_zone_task(location, task),
+            Record::Session(id, session) => self.sessions.insert_session(id, session),
+            Record::Result(key, result) => self.sessions.insert_result(key, result),
+            Record::Intent(id, intent) => self.intents.insert_intent(id, intent),
+            Record::Decision(id, votes) => self.intents.insert_decision(id, votes),
+            Record::DiscardedRange(id, range) => self.extents.restore_discarded_range(id, range),
+            Record::Quota(key, quota) => self
+                .inodes
+                .usage
+                .quota_table_mut()
+                .restore_quota(key, quota),
+            Record::RemoteUsage(key, usage) => self
+                .inodes
+                .usage
+                .quota_table_mut()
+                .set_remote_usage([(key, usage)]),
+            Record::Allotment((key, amount)) => self
+                .inodes
+                .usage
+                .quota_table_mut()
+                .set_allotment(key, amount),
+            Record::InodeTrees(page) => return self.inodes.usage.restore_page(page),
+            Record::OtherTrees((id, trees)) => self.inodes.usage.restore_other_trees(id, trees),
+            Record::Seals(page) => return self.inodes.seals.restore_page(page),
+            Record::TreeScan(id, scan) => self.tree_scans.restore_scan(id, scan),
+            Record::IdleTime((id, seconds)) => self.sessions.insert_idle_time(id, seconds),
+            Record::LockQueue((id, waiters)) => self.locks.restore_queue(id, waiters),
+            Record::LinkSearch((id, generation)) => {
+                self.tree_scans.restore_link_search(id, generation)
+            }
+            Record::LinkChange(change) => self.link_log.restore_change(change),
+            Record::AppliedTransaction(id) => self.link_log.restore_transaction(id),
+            Record::RemovedRange((key, row)) => self.legacy_history.restore_removal(key, row),
+            Record::ExplicitTime((id, time)) => self.legacy_history.restore_explicit_time(id, time),
+            Record::RecentChange((key, change)) => self.legacy_history.restore_change(key, change),
+            Record::Reservation((id, range)) => self.extents.restore_reservation(id, range),
+            Record::LeaseHolder(key) => self.lease_holders.restore_holder(key),
+            Record::ExpiredHolder((key, row)) => {
+                self.lease_holders.restore_expired_holder(key, row)
+            }
+            Record::SharedRange(row) => self.segments.shared_ranges.restore_row(row),
             Record::ActiveRules(version) => self.rules_version = self.activate_rules(version),
             Record::PeakMemory(bytes) => self.peak_memory_bytes = Some(bytes),
             Record::LossTime(time_ns) => _ = self.loss_time_ns.get_or_insert(time_ns),

@@ -9,17 +9,16 @@ use shinglefs_protocol::file::{Attributes, EntryTarget, FileKind, Timestamp};
 use shinglefs_protocol::trash::{ListTrash, TrashEntry};
 use shinglefs_protocol::{FileError, InodeId, SegmentId};
 
-use super::inode::{ANONYMOUS_BIT, WRITTEN_UNLINKED_BIT};
-use super::{RulesVersion, ShardState, TrashTables};
+use super::ShardState;
+use super::rules::RulesVersion;
+use super::tables::inode::{ANONYMOUS_BIT, Inode};
+use super::tables::intents::ReadScope;
+use super::tables::trash::InodeDetails;
 
 /// One command moves all extents of a file, so a file with more bypasses the trash.
 const MAX_TRASHED_EXTENT_COUNT: u32 = 32_768;
 
 impl ShardState {
-    pub fn trash(&self) -> &TrashTables {
-        &self.trash
-    }
-
     /// Deletes an orphan, into the trash if it was unlinked after `horizon_ns`. Leaves it to a later
     /// command if the `removal_budget` is spent.
     pub(super) fn collect_orphan(
@@ -28,7 +27,7 @@ impl ShardState {
         horizon_ns: Option<u64>,
         time: Timestamp,
     ) {
-        let is_trashed = self.get_inode(inode).is_ok_and(|record| {
+        let is_trashed = self.inodes.get_inode(inode).is_ok_and(|record| {
             horizon_ns.is_some_and(|horizon_ns| record.change_time_ns > horizon_ns as i64)
                 && record.mode & ANONYMOUS_BIT == 0
                 && record.extent_count <= MAX_TRASHED_EXTENT_COUNT
@@ -38,10 +37,10 @@ impl ShardState {
                 if record.mode & ANONYMOUS_BIT == 0 && self.rules_version >= RulesVersion::V2 {
                     self.trash.raise_horizon(record.change_time_ns as u64);
                 }
-                self.forget_tree(inode);
+                self.edit_trees().remove_from_tree(inode);
             }
         } else if self.removal_budget > 0 {
-            let extents = Vec::from_iter(self.list_extents(inode, 0..u64::MAX));
+            let extents = Vec::from_iter(self.extents.list_extents(inode, 0..u64::MAX));
             let budget = self.removal_budget.saturating_sub(extents.len());
             let allocated_bytes = extents
                 .iter()
@@ -63,18 +62,17 @@ impl ShardState {
             self.trash.raise_horizon(time_ns);
             self.removal_budget -= 1;
             if self.trash.remove_entry(inode, time_ns).is_some() {
-                if let Some(parent) = self
-                    .directories
-                    .get_mut(&inode)
-                    .or(self.trash.find_directory_mut(inode))
+                if !self.directories.set_purged_time(inode, time_ns)
+                    && let Some(parent) = self.trash.find_directory_mut(inode)
                 {
                     Arc::make_mut(parent).purged_time_ns = time_ns;
                 }
             } else if let Some((.., extents)) = self.trash.remove_inode(inode) {
                 self.removal_budget = self.removal_budget.saturating_sub(extents.len());
-                self.emptied_segments
-                    .extend(extents.iter().map(|extent| extent.stripe.segment));
-                self.forget_tree(inode);
+                for extent in &extents {
+                    self.segments.mark_emptied(extent.stripe.segment);
+                }
+                self.edit_trees().remove_from_tree(inode);
             }
         }
     }
@@ -82,22 +80,18 @@ impl ShardState {
     pub(super) fn release_segments(&mut self, segments: Vec<SegmentId>) {
         for segment in segments {
             self.trash.release_segment(segment);
-            self.emptied_segments.push(segment);
+            self.segments.mark_emptied(segment);
         }
-    }
-
-    pub fn find_last_segment(&self) -> Option<SegmentId> {
-        self.segments.get_max().map(|row| row.0)
     }
 
     /// Pins all segments, and frees those from which the cleaner last moved bytes before `expiry_ns`.
     pub(super) fn pin_segments(&mut self, expiry_ns: u64) {
-        if let Some(segment) = self.find_last_segment() {
+        if let Some(segment) = self.segments.find_last_segment() {
             self.trash.pins.pin_up_to(segment);
         }
         for segment in Vec::from_iter(self.trash.pins.list_expired_segments(expiry_ns)) {
             self.trash.pins.remove_segment(segment);
-            self.emptied_segments.push(segment);
+            self.segments.mark_emptied(segment);
         }
     }
 
@@ -105,6 +99,7 @@ impl ShardState {
         let (parent, after_ns) = request.after;
         let marker = (self
             .directories
+            .directories()
             .get(&parent)
             .or(self.trash.find_directory(parent)))
         .filter(|directory| request.is_one_directory && directory.purged_time_ns > after_ns)
@@ -127,31 +122,52 @@ impl ShardState {
     pub fn get_restorable_attributes(&self, inode: InodeId) -> Result<Attributes, FileError> {
         (self
             .inodes
-            .get(&inode)
+            .get_inode(inode)
+            .ok()
             .or_else(|| self.trash.find_intact_inode(inode)))
         .filter(|record| record.kind != FileKind::Directory || record.link_count == 0)
-        .map(|record| record.to_attributes(inode, self.find_xattrs(inode)))
+        .map(|record| record.to_attributes(inode, self.inodes.find_xattrs(inode)))
         .ok_or(FileError::StaleInode)
     }
 
     /// Makes a restorable `inode` an orphan if it is in the trash. An intent then keeps its bytes.
     pub(super) fn revive_inode(&mut self, inode: InodeId) {
-        let Some((mut record, details, extents)) = self.trash.remove_inode(inode) else {
+        let Some((record, details, extents)) = self.trash.remove_inode(inode) else {
             return;
         };
-        (record.allocated_bytes, record.mode) = (0, record.mode & !WRITTEN_UNLINKED_BIT);
-        self.inodes.insert(inode, record);
-        self.orphans.insert(inode);
-        self.store_xattrs(inode, details.xattrs);
+        self.inodes
+            .insert_orphan(inode, record, details.symlink_target, details.xattrs);
         if let Some(directory) = details.directory {
-            self.insert_directory(inode, directory);
+            self.directories.insert_directory(inode, directory);
         }
-        if let Some(target) = details.symlink_target {
-            self.insert_symlink(inode, target);
-        }
+
         for extent in extents {
             self.trash.set_retained(extent.stripe.segment, false);
-            self.map_extent(inode, extent);
+            self.edit_extents().map_extent(inode, extent);
         }
+    }
+
+    /// Does nothing unless `inode` is an orphan that no intent is about to link.
+    fn delete_orphan(&mut self, inode: InodeId) -> Option<(Inode, InodeDetails)> {
+        if self.intents.is_blocked(ReadScope::Inode(inode), u64::MAX)
+            || !self.orphans().contains(&inode)
+        {
+            return None;
+        }
+        self.edit_extents().release_reservation(inode, 0..u64::MAX);
+        self.edit_extents().unmap_range(inode, 0..u64::MAX);
+        self.locks.store_locks(inode, Vec::new());
+        self.lease_holders.remove_inode(inode);
+        self.legacy_history.remove_inode(inode);
+        let directory = self.directories.remove_directory(inode);
+        let (record, symlink_target, xattrs) = self.inodes.remove_orphan(inode)?;
+        Some((
+            record,
+            InodeDetails {
+                directory,
+                symlink_target,
+                xattrs,
+            },
+        ))
     }
 }

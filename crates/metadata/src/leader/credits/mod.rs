@@ -67,10 +67,10 @@ impl Drop for CreationWaiter<'_> {
 }
 
 fn compute_requirement(state: &ShardState, request: &AcquireCredit) -> Result<Requirement> {
-    let account = state.get_account(request.inode)?;
+    let account = state.inodes.get_account(request.inode)?;
     let offset = match request.offset {
         Some(offset) => offset,
-        None => state.get_attributes(request.inode)?.size_bytes,
+        None => state.inodes.get_attributes(request.inode)?.size_bytes,
     };
     if request.length_bytes > MAX_FILE_SIZE_BYTES || offset > MAX_FILE_SIZE_BYTES {
         return Err(FileError::FileTooLarge.into());
@@ -78,7 +78,9 @@ fn compute_requirement(state: &ShardState, request: &AcquireCredit) -> Result<Re
     let UnwrittenBytes {
         reserved_bytes,
         hole_bytes,
-    } = state.count_unwritten_bytes(request.inode, offset..offset + request.length_bytes);
+    } = state
+        .extents
+        .count_unwritten_bytes(request.inode, offset..offset + request.length_bytes);
     Ok(Requirement {
         account,
         quota: Amount::for_bytes(hole_bytes),
@@ -103,7 +105,11 @@ impl ShardLeader {
         self.group.read(|state| {
             let report = state.get_report();
             let mut space = SpaceShare::from_usage(&usage, &map, &report);
-            space.add_open_segments(state.list_open_segments().map(AsRef::as_ref), &usage, &map);
+            space.add_open_segments(
+                state.segments.list_open_segments().map(AsRef::as_ref),
+                &usage,
+                &map,
+            );
             if report.memory_bytes >= cap_bytes.saturating_add(cap_bytes / HEADROOM_DIVISOR) {
                 space = SpaceShare {
                     available_bytes: Some(0),
@@ -118,7 +124,7 @@ impl ShardLeader {
     fn get_account_version(&self, state: &ShardState) -> AccountVersion {
         AccountVersion {
             term: self.term,
-            change_count: state.account_change_count(),
+            change_count: state.inodes.usage.account_change_count(),
         }
     }
 
@@ -142,7 +148,7 @@ impl ShardLeader {
             .max(REPORT_DELAY);
         let session = request.session;
         self.access_credits(|table, state| {
-            state.get_mount_id(session)?;
+            state.sessions.get_mount_id(session)?;
             let requirement = compute_requirement(state, &request)?;
             let account = requirement.account;
             table.merge_balances(session, &request.balances);
@@ -180,7 +186,7 @@ impl ShardLeader {
         reported: Option<(Account, Balance)>,
     ) -> Option<Credit> {
         self.access_credits(|table, state| {
-            let account = state.get_account(inode).ok()?;
+            let account = state.inodes.get_account(inode).ok()?;
             table.merge_balances(session, reported.as_slice());
             let held_bytes = table.get_balance(session, account).get_outstanding_bytes();
             table.grant_spare_credit(session, account, held_bytes);
@@ -193,7 +199,7 @@ impl ShardLeader {
         session: SessionId,
         report: &CreditReport,
     ) -> CreditUpdate {
-        self.access_credits(|table, state| match state.get_mount_id(session) {
+        self.access_credits(|table, state| match state.sessions.get_mount_id(session) {
             Ok(WORKER_MOUNT_ID) | Err(_) => CreditUpdate::default(),
             Ok(_) => CreditUpdate {
                 version: self.get_account_version(state),
@@ -207,7 +213,7 @@ impl ShardLeader {
     pub(super) fn expire_credits(&self) {
         let are_all_reported = self.soft_state.lock().handles.are_all_asserted();
         self.access_credits(|table, state| {
-            table.remove_expired(|id| state.get_mount_id(id).is_ok(), Instant::now());
+            table.remove_expired(|id| state.sessions.get_mount_id(id).is_ok(), Instant::now());
             if are_all_reported {
                 table.release_inherited_credit();
             }

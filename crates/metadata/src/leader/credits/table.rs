@@ -110,7 +110,7 @@ pub struct CreditTable {
 
 impl CreditTable {
     pub fn new(quotas: &QuotaTable) -> Self {
-        let allotments = quotas.allotments.iter();
+        let allotments = quotas.allotments().iter();
         Self {
             inherited_bytes: allotments
                 .map(|(&key, &allotment)| (key, (allotment - quotas.get_local_usage(key)).bytes))
@@ -121,7 +121,7 @@ impl CreditTable {
 
     /// Call it before each other method.
     pub fn set_inputs(&mut self, quotas: QuotaTable, space: SpaceShare) {
-        if !quotas.quotas.ptr_eq(&self.quotas.quotas) {
+        if !quotas.quotas().ptr_eq(self.quotas.quotas()) {
             self.outstanding.recompute_keys(&quotas);
             self.waiting.recompute_keys(&quotas);
         }
@@ -372,7 +372,7 @@ impl CreditTable {
         }
         self.lowered_allotments.clear();
         let mut plan = AllotmentPlan::default();
-        for &key in self.quotas.quotas.keys() {
+        for &key in self.quotas.quotas().keys() {
             let (share, min_request) = (self.get_share(key), min_requests.get(&key).copied());
             let (kept, demand) = match self.quotas.find_limit(key) {
                 Some(_) => share.plan_allotment(min_request.unwrap_or_default(), shard_count),
@@ -390,7 +390,7 @@ impl CreditTable {
     pub fn collect_claims(&mut self) -> OrdMap<QuotaKey, Claim> {
         self.lowered_allotments.clear();
         let keys =
-            (self.quotas.quotas.keys()).filter(|key| self.quotas.find_limit(**key).is_some());
+            (self.quotas.quotas().keys()).filter(|key| self.quotas.find_limit(**key).is_some());
         keys.map(|&key| (key, self.get_share(key).get_claim()))
             .collect()
     }

@@ -24,7 +24,7 @@ pub fn list_changed_keys(action: &Action, state: &ShardState) -> (Vec<ChangedKey
     let sender_id = match action {
         Action::Mutate(id, change) => {
             list.add_change(change);
-            state.get_mount_id(id.session).unwrap_or_default()
+            state.sessions.get_mount_id(id.session).unwrap_or_default()
         }
         // Once the intent is applied, it stops the grants itself, under any leader.
         Action::Prepare(request) => {
@@ -49,7 +49,8 @@ struct KeyList<'a> {
 impl KeyList<'_> {
     /// An inode that does not exist yet may become one.
     fn may_be_directory(&self, inode: InodeId) -> bool {
-        !(self.state.get_attributes(inode)).is_ok_and(|found| found.kind != FileKind::Directory)
+        !(self.state.inodes.get_attributes(inode))
+            .is_ok_and(|found| found.kind != FileKind::Directory)
     }
 
     /// Adds keys that the request implies.
@@ -128,10 +129,7 @@ impl KeyList<'_> {
         };
         self.add_requested(keys, false);
         if let Operation::Restore(request) = &change.operation
-            && let Some(entry) = self
-                .state
-                .trash()
-                .find_entry(request.parent, request.time_ns)
+            && let Some(entry) = self.state.trash.find_entry(request.parent, request.time_ns)
         {
             self.add_resolved(entry.target().inode, false);
         }

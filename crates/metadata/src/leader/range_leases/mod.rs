@@ -24,7 +24,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::ShardLeader;
-use crate::state::{Action, Change, ReadScope, ShardState};
+use crate::state::{Action, Change, ReadScope, ShardState, list_newer_ranges};
 use file::Barrier;
 use table::{LoggedFiles, RangeLeaseTable};
 
@@ -36,11 +36,11 @@ const HANDLE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 impl LoggedFiles for ShardState {
     fn get_size(&self, inode: InodeId) -> u64 {
-        (self.get_attributes(inode)).map_or(0, |attributes| attributes.size_bytes)
+        (self.inodes.get_attributes(inode)).map_or(0, |attributes| attributes.size_bytes)
     }
 
     fn list_holders(&self, inode: InodeId) -> Vec<SessionId> {
-        self.lease_holders().list_sessions(inode)
+        self.lease_holders.list_sessions(inode)
     }
 }
 
@@ -80,7 +80,7 @@ impl Drop for HandleCheck<'_> {
 impl RangeLeases {
     pub fn new(term: u64, group: Arc<Group<ShardState>>) -> Self {
         let table = group.read(|state| {
-            let inodes = state.lease_holders().list_rows().map(|(inode, _)| inode);
+            let inodes = state.lease_holders.list_rows().map(|(inode, _)| inode);
             RangeLeaseTable::new(term, inodes.collect(), state)
         });
         Self {
@@ -114,14 +114,14 @@ impl RangeLeases {
     pub fn exchange_messages(&self, batch: MessageBatch) -> Result<EventBatch> {
         let cursor = batch.cursor;
         self.change_table(|table, state| {
-            (state.get_mount_id(cursor.session)).map(|_| table.apply_batch(batch, state))
+            (state.sessions.get_mount_id(cursor.session)).map(|_| table.apply_batch(batch, state))
         })?;
         self.list_events(cursor)
     }
 
     pub fn list_events(&self, cursor: EventCursor) -> Result<EventBatch> {
         self.change_table(|table, state| {
-            state.get_mount_id(cursor.session)?;
+            state.sessions.get_mount_id(cursor.session)?;
             let mut batch = table.list_events(cursor);
             if batch.term < cursor.term {
                 let (group, leader) = (self.group.id(), None);
@@ -131,7 +131,7 @@ impl RangeLeases {
                 .filter(|(_, event)| matches!(event, LeaseEvent::Grant { .. }));
             let inodes = BTreeSet::from_iter(grants.map(|(inode, _)| *inode));
             batch.attributes = (inodes.into_iter())
-                .filter_map(|inode| state.get_attributes(inode).ok())
+                .filter_map(|inode| state.inodes.get_attributes(inode).ok())
                 .collect();
             Ok(batch)
         })
@@ -241,7 +241,7 @@ impl ShardLeader {
         let mut handles =
             BTreeSet::from_iter((self.soft_state.lock().handles.list_handles()).filter(is_listed));
         let id = leases.change_table(|table, state| {
-            handles.retain(|(_, session)| state.get_mount_id(*session).is_ok());
+            handles.retain(|(_, session)| state.sessions.get_mount_id(*session).is_ok());
             table.begin_handle_check(handles)
         });
         let _check = HandleCheck { leases, id };
@@ -268,7 +268,10 @@ impl ShardLeader {
         let execution = async {
             let mut _guard = None;
             if let Some((inode, barrier)) = find_barrier(id.session, &change)
-                && self.group.read(|state| state.find_result(id))?.is_none()
+                && self
+                    .group
+                    .read(|state| state.sessions.find_result(id))?
+                    .is_none()
             {
                 // The intent that creates the inode also logs its creator as a holder.
                 self.wait_for_intents(ReadScope::Inode(inode)).await;
@@ -306,7 +309,10 @@ impl ShardLeader {
     ) -> Result<ChangedRanges> {
         self.synchronize_scope(ReadScope::Inode(request.inode))
             .await?;
-        Ok((self.group.read(ShardState::clone)).find_changed_ranges(&request)?)
+        let state = self.group.read(ShardState::clone);
+        Ok(state
+            .lease_holders
+            .find_changed_ranges(&state.inodes, &state.extents, &request)?)
     }
 
     pub(crate) async fn list_newer_ranges(
@@ -314,7 +320,7 @@ impl ShardLeader {
         request: ListNewerRanges,
     ) -> Result<NewerRanges> {
         self.read_scope(ReadScope::Inode(request.inode), |state| {
-            state.list_newer_ranges(&request)
+            list_newer_ranges(&state.inodes, &state.extents, &request)
         })
         .await
     }

@@ -31,7 +31,7 @@ fn list_addresses(extent: Extent) -> impl Iterator<Item = (u64, Address)> {
 }
 
 fn describe_clone(shard: &TestShard, inode: InodeId, name: &str) -> CloneFile {
-    let attributes = shard.state.get_attributes(inode).unwrap();
+    let attributes = shard.state.inodes.get_attributes(inode).unwrap();
     CloneFile {
         parent: InodeId::ROOT,
         name: name.to_owned().into(),
@@ -64,7 +64,7 @@ impl Model {
     /// Copies whole stripes to a new segment, and moves most extents there.
     fn relocate_segment(&mut self) {
         let (victim, lease) = (self.lease.segment, self.shard.create_segment());
-        let extents = Vec::from_iter(self.shard.state.list_segment_extents(victim, None));
+        let extents = Vec::from_iter(self.shard.state.extents.list_segment_extents(victim, None));
         for (inode, source) in extents {
             let mut destination = source;
             destination.stripe.segment = lease.segment;
@@ -164,19 +164,21 @@ impl Model {
         let state = &self.shard.state;
         for (&inode, expected) in &self.files {
             let addresses = state
+                .extents
                 .list_extents(inode, 0..u64::MAX)
                 .flat_map(list_addresses);
             let actual = addresses.map(|(offset, address)| (offset, self.values[&address]));
             assert_eq!(BTreeMap::from_iter(actual), *expected);
-            let attributes = state.get_attributes(inode).unwrap();
+            let attributes = state.inodes.get_attributes(inode).unwrap();
             assert_eq!(attributes.allocated_bytes, expected.len() as u64);
         }
-        let extents = state.extents.iter_from(Default::default());
+        let rows = state.extents.clone().into_rows();
+        let extents = rows.extents.iter_from(Default::default());
         let addresses =
             extents.flat_map(|((_, offset), row)| list_addresses(row.to_extent(offset)));
         let addresses = BTreeSet::from_iter(addresses.map(|(_, address)| address));
-        assert!((addresses.iter()).all(|(segment, _)| state.segments.contains_key(segment)));
-        for (&id, segment) in &state.segments {
+        assert!((addresses.iter()).all(|(segment, _)| state.segments.rows().contains_key(segment)));
+        for (&id, segment) in state.segments.rows() {
             let live_bytes = addresses.range((id, 0)..(id, u64::MAX)).count();
             assert_eq!(segment.live_bytes, live_bytes as u64);
         }
@@ -203,16 +205,24 @@ fn segments_count_each_shared_byte_once() {
             model.verify_state();
         }
         let (mut shard, state) = (model.shard, |shard: &TestShard| shard.state.clone());
-        let page = state(&shard).entries;
+        let page = state(&shard).directories.into_rows().1;
         for (_, entry) in page.iter_from(Default::default()) {
             shard.remove_entry(InodeId::ROOT, str::from_utf8(entry.name()).unwrap(), false);
         }
         shard.max_removed_extent_count = None;
         shard.delete_orphans();
-        let segments = shard.state.open_segments.iter().copied().collect();
+        let segments = shard
+            .state
+            .segments
+            .list_open_segments()
+            .map(|row| row.layout.id)
+            .collect();
         shard.apply(Action::SealSegments(segments)).unwrap();
-        assert!(shard.state.segments.is_empty());
-        assert_eq!(shard.state.shared_ranges.estimate_memory_bytes(), 0);
+        assert!(shard.state.segments.rows().is_empty());
+        assert_eq!(
+            shard.state.segments.shared_ranges.estimate_memory_bytes(),
+            0
+        );
     }
 }
 
@@ -241,7 +251,7 @@ fn clones_of_neighbors_add_no_memory_for_each_file() {
         shard.commit_extent(lease, inode, extent, false).unwrap();
         let request = describe_clone(&shard, inode, &format!("clone-{index}"));
         (shard.run_operation::<Attributes>(Operation::Clone(request))).unwrap();
-        memory_sizes.insert(shard.state.shared_ranges.estimate_memory_bytes());
+        memory_sizes.insert(shard.state.segments.shared_ranges.estimate_memory_bytes());
     }
     assert_eq!(memory_sizes.len(), 1);
 }

@@ -176,24 +176,25 @@ fn writes_holes_and_stale_relocations_match_byte_model() {
         for name in ["a", "b"] {
             shard.remove_entry(InodeId::ROOT, name, false);
         }
-        while !shard.state.orphans.is_empty() || shard.state.has_discarded_extents() {
-            let extent_count = shard.state.extents.len();
+        while !shard.state.orphans().is_empty() || shard.state.extents.has_discarded_extents() {
+            let extent_count = shard.state.extents.count_extents();
             shard.delete_orphans();
             shard.check_invariants();
-            let removed_count = (extent_count - shard.state.extents.len()) as u32;
+            let removed_count = (extent_count - shard.state.extents.count_extents()) as u32;
             // A discard also clips the first extent of each file.
             assert!(
                 shard
                     .max_removed_extent_count
                     .is_none_or(|count| removed_count <= count + 2)
             );
-            assert!(shard.state.orphans.is_empty());
+            assert!(shard.state.orphans().is_empty());
         }
-        assert!(shard.state.segments.is_empty());
+        assert!(shard.state.segments.rows().is_empty());
         assert!(
             shard
                 .state
-                .zone_tasks
+                .segments
+                .zone_tasks()
                 .values()
                 .all(|task| *task == ZoneTask::Reset)
         );
@@ -231,7 +232,7 @@ fn shared_segment_takes_commits_of_each_grantee_until_it_is_sealed() {
 }
 
 #[test]
-fn commit_fails_after_hand_over_or_session_end() {
+fn commit_fails_after_lease_transfer_or_session_end() {
     let mut shard = TestShard::new(ShardId::ROOT);
     let inode = shard.create_file("file");
     let old_lease = shard.create_exclusive_segment();
@@ -259,10 +260,17 @@ fn commit_fails_after_hand_over_or_session_end() {
     assert_eq!(shard.commit_extent(lease, inode, extent, false), expected);
     shard.apply(Action::EndSessions(vec![holder])).unwrap();
     assert_eq!(
-        shard.state.segments[&lease.segment].state,
+        shard.state.segments.rows()[&lease.segment].state,
         SegmentState::Sealed
     );
-    assert!(shard.state.zone_tasks.values().eq(&[ZoneTask::Finish; 3]));
+    assert!(
+        shard
+            .state
+            .segments
+            .zone_tasks()
+            .values()
+            .eq(&[ZoneTask::Finish; 3])
+    );
 }
 
 #[test]
@@ -271,7 +279,10 @@ fn dead_pooled_segment_is_freed_only_if_mostly_written() {
     for (flushed_block_count, is_kept) in [(10, true), (200, false)] {
         let lease = shard.create_exclusive_segment();
         release_segment(&mut shard, lease, Some(flushed_block_count));
-        assert_eq!(shard.state.segments.contains_key(&lease.segment), is_kept);
+        assert_eq!(
+            shard.state.segments.rows().contains_key(&lease.segment),
+            is_kept
+        );
     }
 }
 
@@ -304,7 +315,7 @@ fn command_has_no_effect_in_another_term() {
         shard.state.apply(2, command),
         Err(Refusal::Failed(Error::Unavailable { .. }))
     ));
-    assert_eq!(shard.state.list_sessions(), [shard.session]);
+    assert_eq!(shard.state.sessions.list_sessions(), [shard.session]);
 }
 
 #[test]
@@ -351,7 +362,7 @@ fn random_locks_match_byte_model_and_end_with_their_session() {
             modes[index][first..=last].fill(mode);
         }
         assert_eq!(
-            shard.state.find_lock_conflict(
+            shard.state.locks.find_lock_conflict(
                 SessionId(0),
                 inode,
                 FileLock {
@@ -363,10 +374,10 @@ fn random_locks_match_byte_model_and_end_with_their_session() {
         );
     }
     shard.restore_from_snapshot();
-    assert!(!shard.state.locks.is_empty());
+    assert!(shard.state.locks.list_held_locks(None).next().is_some());
     shard.apply(Action::EndSessions(sessions.to_vec())).unwrap();
-    assert!(shard.state.locks.is_empty() && shard.state.results.is_empty());
-    assert_eq!(shard.state.variable_bytes, 0);
+    assert!(shard.state.sessions.clone().into_rows().results.is_empty());
+    assert_eq!(shard.state.locks.estimate_memory_bytes(), 0);
 }
 
 /// The shortest of several runs excludes preemptions.
@@ -387,18 +398,19 @@ fn partial_truncation_takes_less_time_than_listing_its_extents() {
     let state = &mut shard.state;
     for index in 0..EXTENT_COUNT {
         let length_bytes = 1 + index as u32 % 3;
-        state.map_extent(
+        state.edit_extents().map_extent(
             inode,
             build_extent(lease.segment, 0, 4 * index, length_bytes),
         );
     }
     state.removal_budget = 0;
-    state.unmap_range(inode, 1001..9001);
-    let listing = measure_duration(&|| assert!(state.list_extents(inode, 0..u64::MAX).count() > 0));
+    state.edit_extents().unmap_range(inode, 1001..9001);
+    let listing =
+        measure_duration(&|| assert!(state.extents.list_extents(inode, 0..u64::MAX).count() > 0));
     let truncation = measure_duration(&|| {
         let mut state = state.clone();
-        state.unmap_range(inode, 5..u64::MAX);
-        let file = state.get_inode(inode).unwrap();
+        state.edit_extents().unmap_range(inode, 5..u64::MAX);
+        let file = state.inodes.get_inode(inode).unwrap();
         assert_eq!((file.extent_count, file.allocated_bytes), (2, 2));
     });
     assert!(
@@ -420,17 +432,23 @@ fn overwrite_of_many_extents_equals_their_single_removals_and_takes_less_time() 
                 0 => SegmentId::for_lost_bytes(ShardId::ROOT),
                 _ => segments[generator.random_range(0..3)],
             };
-            (shard.state).map_extent(inode, build_extent(segment, 0, offset, 3));
+            shard
+                .state
+                .edit_extents()
+                .map_extent(inode, build_extent(segment, 0, offset, 3));
         }
     }
     shard.state.removal_budget = 0;
-    shard.state.unmap_range(inodes[1], 1001..9001);
+    shard
+        .state
+        .edit_extents()
+        .unmap_range(inodes[1], 1001..9001);
     let overwrite_range = |rules_version, offset, length_bytes| {
         let mut state = ShardState {
             rules_version,
             ..shard.state.clone()
         };
-        state.map_extent(
+        state.edit_extents().map_extent(
             inodes[1],
             build_extent(segments[0], 1, offset, length_bytes),
         );
@@ -438,12 +456,22 @@ fn overwrite_of_many_extents_equals_their_single_removals_and_takes_less_time() 
     };
     let describe_state = |state: ShardState| {
         (
-            inodes.map(|inode| Vec::from_iter(state.list_extents(inode, 0..u64::MAX))),
-            Vec::from_iter(state.segment_index.iter_from(Default::default())),
-            (state.extents.len(), state.segment_index.len()),
-            state.get_inode(inodes[1]).cloned(),
-            segments.map(|segment| state.segments[&segment].live_bytes),
-            state.counters,
+            inodes.map(|inode| Vec::from_iter(state.extents.list_extents(inode, 0..u64::MAX))),
+            Vec::from_iter(
+                state
+                    .extents
+                    .clone()
+                    .into_rows()
+                    .segment_index
+                    .iter_from(Default::default()),
+            ),
+            (
+                state.extents.count_extents(),
+                state.extents.clone().into_rows().segment_index.len(),
+            ),
+            state.inodes.get_inode(inodes[1]).cloned(),
+            segments.map(|segment| state.segments.rows()[&segment].live_bytes),
+            state.segments.counters(),
         )
     };
     for _ in 0..20 {
@@ -473,12 +501,18 @@ fn overwrite_removes_no_more_extents_than_its_budget() {
     let mut shard = TestShard::new(ShardId::ROOT);
     let (inode, segment) = (shard.create_file("a"), shard.create_segment().segment);
     for offset in (0..4000).step_by(4) {
-        (shard.state).map_extent(inode, build_extent(segment, 0, offset, 3));
+        shard
+            .state
+            .edit_extents()
+            .map_extent(inode, build_extent(segment, 0, offset, 3));
     }
-    let old_count = shard.state.extents.len();
+    let old_count = shard.state.extents.count_extents();
     shard.state.removal_budget = REMOVAL_BUDGET;
-    (shard.state).map_extent(inode, build_extent(segment, 1, 0, 4000));
-    let removed_count = old_count + 1 - shard.state.extents.len();
+    shard
+        .state
+        .edit_extents()
+        .map_extent(inode, build_extent(segment, 1, 0, 4000));
+    let removed_count = old_count + 1 - shard.state.extents.count_extents();
     assert!(
         removed_count <= REMOVAL_BUDGET,
         "removed_count={removed_count} exceeds removal_budget={REMOVAL_BUDGET}"

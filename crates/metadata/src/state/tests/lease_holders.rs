@@ -51,7 +51,11 @@ fn find_changes(shard: &TestShard, (inode, session): (InodeId, SessionId)) -> Ch
         mode: LeaseMode::Write,
         ranges: vec![5..45, 60..10_000],
     };
-    shard.state.find_changed_ranges(&request).unwrap()
+    shard
+        .state
+        .lease_holders
+        .find_changed_ranges(&shard.state.inodes, &shard.state.extents, &request)
+        .unwrap()
 }
 
 #[test]
@@ -77,17 +81,20 @@ fn later_write_is_not_joined_with_an_extent_from_before_the_expiry() {
     write_range(&mut shard, inode, 100..110);
     write_range(&mut shard, inode, 110..120);
     let segment = shard.create_segment().segment;
-    for source in Vec::from_iter(shard.state.list_extents(inode, 95..120)) {
+    for source in Vec::from_iter(shard.state.extents.list_extents(inode, 95..120)) {
         let mut copy = build_extent(segment, 0, source.file_offset, source.length_bytes);
         copy.stripe_offset = source.file_offset as u32;
-        let origin = shard.state.get_origin(inode, &source);
-        shard.state.map_extent_with_origin(inode, copy, origin);
+        let origin = shard.state.extents.get_origin(inode, &source);
+        shard
+            .state
+            .edit_extents()
+            .map_extent_with_origin(inode, copy, origin);
     }
     assert_eq!(
         find_changes(&shard, holder).ranges,
         Vec::from_iter(Some(100..120))
     );
-    assert_eq!(shard.state.list_extents(inode, 95..120).count(), 2);
+    assert_eq!(shard.state.extents.list_extents(inode, 95..120).count(), 2);
 }
 
 #[test]
@@ -124,7 +131,12 @@ fn truncation_is_listed_also_for_versions_above_32_bits() {
     let mut shard = TestShard::new(ShardId::ROOT);
     let inode = shard.create_file("file");
     let data_version = (1 << 40) + 5;
-    shard.state.inodes.get_mut(&inode).unwrap().data_version = data_version;
+    shard
+        .state
+        .inodes
+        .find_inode_mut(inode)
+        .unwrap()
+        .data_version = data_version;
     let request = SetAttributes {
         inode,
         size_bytes: Some(0),
@@ -143,7 +155,7 @@ fn truncation_is_listed_also_for_versions_above_32_bits() {
             data_version,
             offset: 0,
         };
-        let reply = shard.state.list_newer_ranges(&request).unwrap();
+        let reply = list_newer_ranges(&shard.state.inodes, &shard.state.extents, &request).unwrap();
         (reply.ranges.len(), reply.truncated_size_bytes)
     });
     assert_eq!(actual, [(1, Some(10)), (1, None)]);
@@ -174,7 +186,7 @@ fn replacement_moves_the_locks_once_and_refuses_the_old_session() {
     let (session, ended) = replace_sessions();
     assert_eq!(ended, [old_session]);
     assert_eq!(replace_sessions(), (session, Vec::new()));
-    let locks = Vec::from_iter(shard.state.list_held_locks(None));
+    let locks = Vec::from_iter(shard.state.locks.list_held_locks(None));
     assert_eq!(locks, [(inode, (session, lock))]);
     assert!(set_lock(&mut shard).is_err());
 }

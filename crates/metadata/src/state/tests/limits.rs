@@ -8,6 +8,7 @@ use shinglefs_protocol::file::{
 };
 
 use super::*;
+use crate::state::tables::directories::Entry;
 
 #[test]
 fn create_rejects_invalid_names_and_parents() {
@@ -175,7 +176,7 @@ fn set_xattr_enforces_preconditions_and_size_limit() {
     }
     shard.restore_from_snapshot();
     assert_eq!(
-        shard.state.get_xattrs(inode),
+        shard.state.inodes.get_xattrs(inode),
         Ok(vec![("user.a".into(), vec![7].into())])
     );
 }
@@ -260,12 +261,13 @@ fn names_with_equal_hashes_get_distinct_cookies() {
     // Replace the entry with another name under the same cookie, as a collision would.
     let ((_, cookie), entry) = shard
         .state
-        .entries
+        .directories
+        .entries()
         .iter_from(Default::default())
         .next()
         .cloned()
         .unwrap();
-    shard.state.insert_entry(
+    shard.state.directories.insert_entry(
         InodeId::ROOT,
         cookie,
         Entry::new(b"collision", entry.target()),
@@ -289,7 +291,7 @@ fn names_with_equal_hashes_get_distinct_cookies() {
 fn link_fails_at_link_limit() {
     let mut shard = TestShard::new(ShardId::ROOT);
     let inode = shard.create_file("file");
-    shard.state.inodes.get_mut(&inode).unwrap().link_count = MAX_LINK_COUNT - 1;
+    shard.state.inodes.find_inode_mut(inode).unwrap().link_count = MAX_LINK_COUNT - 1;
     let actual = ["last", "excess"].map(|name| {
         let request = CreateLink {
             parent: InodeId::ROOT,
@@ -306,10 +308,10 @@ fn link_fails_at_link_limit() {
 #[test]
 fn change_time_of_a_directory_rises_while_the_clock_steps_back() {
     let mut shard = TestShard::new(ShardId::ROOT);
-    let earlier = shard.state.get_attributes(InodeId::ROOT).unwrap();
+    let earlier = shard.state.inodes.get_attributes(InodeId::ROOT).unwrap();
     shard.time.seconds -= 60;
     shard.create_file("file");
-    let later = shard.state.get_attributes(InodeId::ROOT).unwrap();
+    let later = shard.state.inodes.get_attributes(InodeId::ROOT).unwrap();
     assert!(later.change_time > earlier.change_time);
     assert_eq!(later.modification_time, shard.time);
 
@@ -318,6 +320,6 @@ fn change_time_of_a_directory_rises_while_the_clock_steps_back() {
     let earlier = created.unwrap().attributes;
     shard.time.seconds -= 60;
     shard.remove_entry(InodeId::ROOT, "directory", true);
-    let later = shard.state.get_attributes(earlier.inode).unwrap();
+    let later = shard.state.inodes.get_attributes(earlier.inode).unwrap();
     assert!(later.change_time > earlier.change_time);
 }

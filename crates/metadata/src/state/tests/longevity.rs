@@ -46,12 +46,12 @@ fn create_shard() -> (TestShard, InodeId, SegmentId) {
 #[test]
 fn renamed_file_is_long_lived_only_if_it_replaces_old_data() {
     let (mut shard, old_inode, old_segment) = create_shard();
-    let mode = shard.state.get_attributes(old_inode).unwrap().mode;
+    let mode = shard.state.inodes.get_attributes(old_inode).unwrap().mode;
     assert!(is_long_lived(&shard, old_segment));
     let (inode, segment) = replace_file(&mut shard, "a");
     shard.restore_from_snapshot();
     assert!(is_long_lived(&shard, segment));
-    assert_eq!(shard.state.get_attributes(inode).unwrap().mode, mode);
+    assert_eq!(shard.state.inodes.get_attributes(inode).unwrap().mode, mode);
     for name in ["a", "new"] {
         let (_, segment) = replace_file(&mut shard, name);
         assert!(!is_long_lived(&shard, segment), "name={name}");

@@ -14,7 +14,9 @@ mod transactions;
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::file::{
     Attributes, CommitWrites, CreateInode, CreatedEntry, FileKind, FileUpdate, RemoveEntry,
 };
@@ -22,9 +24,12 @@ use shinglefs_protocol::segment::{
     Extent, SegmentLayout, SegmentLease, SegmentState, Stream, StripeAddress,
 };
 use shinglefs_protocol::session::RequestId;
-use shinglefs_protocol::{AllocationId, DriveId, ZoneId, codec};
+use shinglefs_protocol::{
+    AllocationId, DriveId, FileError, SegmentId, SessionId, TreeId, ZoneId, codec,
+};
 
 use super::*;
+use crate::transaction::TransactionId;
 
 const COLUMN_BLOCK_COUNT: u32 = 255;
 
@@ -207,7 +212,7 @@ impl TestShard {
     }
 
     fn delete_orphans(&mut self) {
-        let orphans = self.state.orphans.iter().copied().collect();
+        let orphans = self.state.orphans().iter().copied().collect();
         self.apply(Action::CollectGarbage(Garbage {
             orphans,
             ..Garbage::default()
@@ -242,7 +247,7 @@ impl TestShard {
         .unwrap();
         SegmentLease {
             segment,
-            epoch: self.state.segments[&segment].epoch,
+            epoch: self.state.segments.rows()[&segment].epoch,
             session: Some(self.session),
         }
     }
@@ -311,19 +316,26 @@ impl TestShard {
         }
         let state = &self.state;
         assert!(restored.clone().encode_snapshot().eq(chunks));
-        let extents = state.extents.iter_from(Default::default());
+        let rows = state.extents.clone().into_rows();
+        let extents = rows.extents.iter_from(Default::default());
         let mut expected_index: Vec<_> = extents
             .map(|((inode, offset), location)| ((location.stripe.segment, inode, offset), ()))
             .collect();
         expected_index.sort();
-        let index = restored.segment_index.iter_from(Default::default());
+        let restored_rows = restored.extents.clone().into_rows();
+        let index = restored_rows.segment_index.iter_from(Default::default());
         assert!(index.eq(expected_index));
-        assert_eq!(restored.intent_index, state.intent_index);
-        assert_eq!(restored.open_segments, state.open_segments);
-        assert_eq!(restored.quota_table, state.quota_table);
-        assert_eq!(restored.orphans, state.orphans);
-        assert_eq!(restored.drive_index, state.drive_index);
-        assert_eq!(restored.many_extent_inodes, state.many_extent_inodes);
+        restored.intents.assert_same_derived_fields(&state.intents);
+        restored
+            .segments
+            .assert_same_derived_fields(&state.segments);
+        assert_eq!(restored.quota_table(), state.quota_table());
+        assert_eq!(restored.orphans(), state.orphans());
+
+        assert_eq!(
+            restored.extents.many_extent_inodes(),
+            state.extents.many_extent_inodes()
+        );
         assert_eq!(restored.get_report(), state.get_report());
         self.state = restored;
     }
@@ -333,16 +345,17 @@ impl TestShard {
         let state = &self.state;
         let mut live_bytes = BTreeMap::<SegmentId, u64>::new();
         let (mut extent_count, mut entry_count) = (0, 0);
-        for ((inode, offset), location) in state.extents.iter_from(Default::default()) {
-            if let Some(range) = state.discarded_ranges.find_range(inode, offset) {
+        let rows = state.extents.clone().into_rows();
+        for ((inode, offset), location) in rows.extents.iter_from(Default::default()) {
+            if let Some(range) = rows.discarded_ranges.find_range(inode, offset) {
                 assert!(location.to_extent(offset).end_offset() <= range.end);
                 *live_bytes.entry(location.stripe.segment).or_default() +=
                     u64::from(location.length_bytes);
                 extent_count += 1;
             }
         }
-        for (id, inode) in state.inodes.iter_from(Default::default()).cloned() {
-            let extents: Vec<_> = state.list_extents(id, 0..u64::MAX).collect();
+        for (id, inode) in state.inodes.list_records().cloned() {
+            let extents: Vec<_> = state.extents.list_extents(id, 0..u64::MAX).collect();
             assert!(
                 extents
                     .windows(2)
@@ -360,19 +373,20 @@ impl TestShard {
                 assert!(extent.end_offset() <= inode.size_bytes);
                 assert!(
                     extent.stripe.end_block()
-                        <= state.segments[&extent.stripe.segment].committed_block_count
+                        <= state.segments.rows()[&extent.stripe.segment].committed_block_count
                 );
                 *live_bytes.entry(extent.stripe.segment).or_default() +=
                     u64::from(extent.length_bytes);
             }
             extent_count += extents.len();
             assert_eq!(
-                state.directories.contains_key(&id),
+                state.directories.has_directory(id),
                 inode.kind == FileKind::Directory
             );
-            if let Some(directory) = state.directories.get(&id) {
+            if let Some(directory) = state.directories.directories().get(&id) {
                 let entries = state
-                    .entries
+                    .directories
+                    .entries()
                     .iter_from((id, 0))
                     .take_while(|((parent, _), _)| *parent == id);
                 let kinds: Vec<_> = entries.map(|(_, entry)| entry.target().kind).collect();
@@ -388,9 +402,12 @@ impl TestShard {
         }
         assert_eq!(
             (extent_count, entry_count),
-            (state.extents.len(), state.entries.len())
+            (
+                state.extents.count_extents(),
+                state.directories.entries().len()
+            )
         );
-        for (id, segment) in &state.segments {
+        for (id, segment) in state.segments.rows() {
             assert_eq!(segment.live_bytes, live_bytes.get(id).copied().unwrap_or(0));
             assert!(segment.state != SegmentState::Sealed || segment.live_bytes > 0);
         }

@@ -36,7 +36,12 @@ fn rename_replaces_only_expected_target() {
 fn change_of_mode_fails_after_change_of_group() {
     let mut shard = TestShard::new(ShardId::ROOT);
     let inode = shard.create_file("program");
-    let checked = shard.state.get_attributes(inode).unwrap().permissions();
+    let checked = shard
+        .state
+        .inodes
+        .get_attributes(inode)
+        .unwrap()
+        .permissions();
     let results = [(Some(0), None), (None, Some(0o2755))].map(|(gid, mode)| {
         let request = SetAttributes {
             inode,

@@ -126,8 +126,14 @@ fn link_search_survives_a_snapshot_and_is_repeated_after_a_rename() {
     let inode = unlink_file_from_tree(&mut shard);
     shard.restore_from_snapshot();
     for (is_renamed, expected) in [(true, TreeId(1)), (false, TreeId::NONE)] {
-        let mut searches = shard.state.list_link_searches(1);
-        let links = shard.state.find_links(&[inode], Default::default()).links;
+        let mut searches = shard.state.tree_scans.list_link_searches(1);
+        let links = find_links(
+            &shard.state.directories,
+            &shard.state.inodes.usage,
+            &[inode],
+            Default::default(),
+        )
+        .links;
         searches[0].trees = links.into_iter().map(|(_, tree)| tree).collect();
         if is_renamed {
             let rename = RenameEntry {
@@ -142,12 +148,12 @@ fn link_search_survives_a_snapshot_and_is_repeated_after_a_rename() {
                 .unwrap();
         }
         let action = QuotaAction::FinishLinkSearches {
-            started_scan_count: shard.state.started_scan_count(),
+            started_scan_count: shard.state.tree_scans.started_scan_count(),
             searches,
         };
         shard.apply(Action::Quota(action)).unwrap();
-        assert_eq!(shard.state.get_tree(inode), expected);
-        assert_eq!(shard.state.has_link_search(inode), is_renamed);
+        assert_eq!(shard.state.inodes.usage.get_tree(inode), expected);
+        assert_eq!(shard.state.tree_scans.has_link_search(inode), is_renamed);
     }
     shard.restore_from_snapshot();
 }
@@ -173,7 +179,10 @@ fn unlink_and_restore_correct_the_tree_only_from_v4() {
             .unwrap();
         let state = &shard.state;
         assert_eq!(
-            (state.has_link_search(inode), state.get_tree(inode)),
+            (
+                state.tree_scans.has_link_search(inode),
+                state.inodes.usage.get_tree(inode)
+            ),
             expected
         );
         shard.restore_from_snapshot();

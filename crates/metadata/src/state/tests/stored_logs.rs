@@ -4,6 +4,7 @@ use std::hash::Hasher;
 use std::path::Path;
 use std::process;
 
+use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
 use super::*;
@@ -95,7 +96,7 @@ fn replay_logs(release: &str) {
                 let mut export = state.clone();
                 export.prepare_export();
                 let mut exported_tables = state.clone();
-                exported_tables.recent_changes = Default::default();
+                exported_tables.legacy_history.clear_recent_changes();
                 assert!(export.encode_snapshot().eq(encode_tables(exported_tables)));
                 let expected = restore_state(shard, entry.snapshot_chunks.iter());
                 assert!(

@@ -11,6 +11,7 @@ use shinglefs_protocol::file::{CreateLink, RenameEntry, RenameMode};
 
 use super::namespace_model::NamespaceModel;
 use super::*;
+use crate::state::context::check_condition;
 use crate::transaction::{FinishTransaction, PrepareTransaction, Step};
 
 const SHARD_COUNT: u16 = 3;
@@ -243,7 +244,7 @@ impl Simulation {
 
     /// Finishes the intents of `shard` whose transactions are no longer undecided.
     fn resolve_intents(&mut self, shard: ShardId) {
-        for transaction in self.get_state(shard).list_intents() {
+        for transaction in self.get_state(shard).intents.list_intents() {
             let mut attempts = self
                 .requests
                 .iter()
@@ -251,6 +252,7 @@ impl Simulation {
             if !attempts.any(|(change, _)| change.transaction == transaction) {
                 let committed_sequence = self
                     .get_state(transaction.coordinator)
+                    .intents
                     .find_decision(transaction, shard);
                 self.send_action(
                     shard,
@@ -269,16 +271,17 @@ impl Simulation {
         let is_applied = |transaction, votes: &[(ShardId, u64)]| {
             votes.iter().all(|(participant, _)| {
                 self.get_state(*participant)
+                    .intents
                     .find_vote(transaction)
                     .is_none()
             })
         };
-        let decisions = self.get_state(shard).decisions.iter();
+        let decisions = self.get_state(shard).intents.decisions().iter();
         let decisions = decisions
             .filter(|(id, votes)| is_applied(**id, votes))
             .map(|(id, _)| *id)
             .collect();
-        let orphans = self.get_state(shard).orphans.iter().copied().collect();
+        let orphans = self.get_state(shard).orphans().iter().copied().collect();
         self.send_action(
             shard,
             Action::CollectGarbage(Garbage {
@@ -336,7 +339,10 @@ impl Simulation {
         {
             let state = self.get_state(parent.shard());
             for name in NAMES.map(Bytes::from) {
-                if !state.is_blocked(ReadScope::Entry(parent, &name), u64::MAX) {
+                if !state
+                    .intents
+                    .is_blocked(ReadScope::Entry(parent, &name), u64::MAX)
+                {
                     assert_eq!(
                         state.find_entry(parent, &name),
                         Ok(self.model.find_entry(parent, &name))
@@ -355,10 +361,18 @@ impl Simulation {
         self.check_visible_entries();
         for shard in &self.shards {
             shard.check_invariants();
-            assert!(shard.state.intents.is_empty() && shard.state.decisions.is_empty());
-            for (id, inode) in shard.state.inodes.iter_from(InodeId(InodeId::ROOT.0 + 1)) {
+            assert!(
+                shard.state.intents.list_intents().is_empty()
+                    && shard.state.intents.decisions().is_empty()
+            );
+            for (id, inode) in shard
+                .state
+                .inodes
+                .list_records()
+                .filter(|(id, _)| *id > InodeId::ROOT)
+            {
                 let links = self.model.list_links(*id);
-                match shard.state.directories.get(id) {
+                match shard.state.directories.directories().get(id) {
                     Some(directory) => assert_eq!(links, [(directory.parent, FileKind::Directory)]),
                     None => assert_eq!(links.len(), inode.link_count as usize),
                 }
@@ -367,6 +381,7 @@ impl Simulation {
         for target in self.model.entries.values() {
             assert_eq!(
                 self.get_state(target.inode.shard())
+                    .inodes
                     .get_attributes(target.inode)
                     .unwrap()
                     .kind,

@@ -1,0 +1,204 @@
+//! The extent maps of all files.
+//!
+//! Invariants: a file's extents do not overlap. Only `insert_extent`, `remove_extent` and `remove_extents`
+//! change them, and all keep the segment index, live bytes and a `TotalsChange` for the inode in step (I5).
+//! An extent is wholly inside or outside a discarded range. One inside counts only for its segment.
+
+pub mod editor;
+
+use std::ops::Range;
+
+use imbl::OrdSet;
+use shinglefs_protocol::file::FileUpdate;
+use shinglefs_protocol::segment::{Extent, count_unmapped_bytes};
+use shinglefs_protocol::{InodeId, SegmentId};
+
+use super::extent_location::{ExtentLocation, ExtentOrigin, LENGTH_COLUMN};
+use super::inode::MANY_EXTENTS_COUNT;
+use super::inode_ranges::InodeRanges;
+use super::packed_items::PackedItems;
+use super::paged_map::{Page, PagedMap};
+use super::reservations::{Reservations, UnwrittenBytes};
+use super::row_sizes::{EXTENT_ROW_BYTES, SEGMENT_INDEX_ROW_BYTES};
+
+/// The pending change of a file's `allocated_bytes` and `extent_count`.
+#[derive(Default, PartialEq)]
+struct TotalsChange {
+    allocated_bytes: i64,
+    extent_count: i32,
+}
+
+#[derive(Clone, Default)]
+pub struct ExtentTable {
+    /// By inode and file offset.
+    extents: Extents,
+    /// The ranges whose extents are dead, but too many for one command to remove.
+    discarded_ranges: InodeRanges,
+    reservations: Reservations,
+    /// Derived: the keys of `extents` by segment.
+    segment_index: SegmentIndex,
+    /// Derived: the files with many extents.
+    many_extent_inodes: OrdSet<InodeId>,
+}
+
+type Extents = PagedMap<(InodeId, u64), ExtentLocation, PackedItems<9>>;
+type SegmentIndex = PagedMap<(SegmentId, InodeId, u64), (), PackedItems<3>>;
+
+/// The tables that a snapshot stores.
+pub struct ExtentRows {
+    pub extents: Extents,
+    pub segment_index: SegmentIndex,
+    pub discarded_ranges: InodeRanges,
+    pub reservations: Reservations,
+}
+
+impl ExtentTable {
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        (self.extents.len() + self.reservations.count_rows()) as u64 * EXTENT_ROW_BYTES
+            + self.segment_index.len() as u64 * SEGMENT_INDEX_ROW_BYTES
+    }
+
+    /// Includes the discarded ones.
+    pub fn count_extents(&self) -> usize {
+        self.extents.len()
+    }
+
+    pub fn reservations(&self) -> &Reservations {
+        &self.reservations
+    }
+
+    pub fn many_extent_inodes(&self) -> &OrdSet<InodeId> {
+        &self.many_extent_inodes
+    }
+
+    /// Returns the last extent of `inode` that starts at or before `offset`.
+    fn find_previous_extent(&self, inode: InodeId, offset: u64) -> Option<Extent> {
+        let ((owner, file_offset), location) = self.extents.get_previous(&(inode, offset))?;
+        (owner == inode).then(|| location.to_extent(file_offset))
+    }
+
+    /// Iterates over the whole extents of `inode` that overlap `range`.
+    pub fn list_extents(&self, inode: InodeId, range: Range<u64>) -> impl Iterator<Item = Extent> {
+        let mut extents = self.list_stored_extents(inode, range.clone());
+        std::iter::from_fn(move || {
+            loop {
+                let extent = extents.next()?;
+                match self.discarded_ranges.find_range(inode, extent.file_offset) {
+                    None => return Some(extent),
+                    Some(discarded) if discarded.end >= range.end => return None,
+                    Some(discarded) => {
+                        extents = self.list_stored_extents(inode, discarded.end..range.end)
+                    }
+                }
+            }
+        })
+    }
+
+    /// Also lists the discarded extents.
+    fn list_stored_extents(
+        &self,
+        inode: InodeId,
+        range: Range<u64>,
+    ) -> impl Iterator<Item = Extent> {
+        let start = self
+            .find_previous_extent(inode, range.start)
+            .filter(|extent| extent.end_offset() > range.start)
+            .map_or(range.start, |extent| extent.file_offset);
+        self.extents
+            .iter_from((inode, start))
+            .take_while(move |(key, _)| *key < (inode, range.end))
+            .map(|((_, file_offset), location)| location.to_extent(file_offset))
+    }
+
+    /// `extent` must be a whole stored extent of `inode`.
+    pub fn get_origin(&self, inode: InodeId, extent: &Extent) -> ExtentOrigin {
+        let row = self.extents.get_previous(&(inode, extent.file_offset));
+        row.expect("the extent is stored").1.origin
+    }
+
+    /// Subtracts the extents that start in `range` and are not discarded.
+    fn subtract_extents(&self, inode: InodeId, range: Range<u64>, totals: &mut TotalsChange) {
+        for gap in self.discarded_ranges.list_gaps(inode, range) {
+            for (page, indexes) in
+                (self.extents).list_page_ranges((inode, gap.start)..(inode, gap.end))
+            {
+                totals.extent_count -= indexes.len() as i32;
+                totals.allocated_bytes -= page.sum_column(LENGTH_COLUMN, indexes) as i64;
+            }
+        }
+    }
+
+    pub fn has_discarded_extents(&self) -> bool {
+        self.discarded_ranges.find_first_range().is_some()
+    }
+
+    /// Iterates over the extents that refer to `segment`, by inode and file offset.
+    pub fn list_segment_extents(
+        &self,
+        segment: SegmentId,
+        after: Option<(InodeId, u64)>,
+    ) -> impl Iterator<Item = (InodeId, Extent)> {
+        let (inode, offset) = after.unwrap_or_default();
+        self.segment_index
+            .iter_from((segment, inode, offset))
+            .take_while(move |((owner, ..), ())| *owner == segment)
+            .map(|((_, inode, offset), ())| (inode, offset))
+            .filter(move |key| Some(*key) != after)
+            .map(|(inode, offset)| {
+                let item = self.extents.get_previous(&(inode, offset));
+                (inode, item.expect("the index is exact").1.to_extent(offset))
+            })
+    }
+
+    pub fn count_unwritten_bytes(&self, inode: InodeId, range: Range<u64>) -> UnwrittenBytes {
+        let extents = self.list_extents(inode, range.clone());
+        let unmapped_bytes = count_unmapped_bytes(extents, range.clone());
+        let reserved_bytes = self.reservations.count_bytes(inode, range);
+        UnwrittenBytes {
+            reserved_bytes,
+            hole_bytes: unmapped_bytes - reserved_bytes,
+        }
+    }
+
+    pub fn is_overwrite(&self, update: &FileUpdate) -> bool {
+        update.extents.iter().any(|extent| {
+            let range = extent.file_offset
+                ..extent
+                    .file_offset
+                    .saturating_add(extent.length_bytes.into());
+            self.list_extents(update.inode, range).next().is_some()
+        })
+    }
+
+    pub fn into_rows(self) -> ExtentRows {
+        ExtentRows {
+            extents: self.extents,
+            segment_index: self.segment_index,
+            discarded_ranges: self.discarded_ranges,
+            reservations: self.reservations,
+        }
+    }
+
+    /// Returns whether the page is valid, as does the next method.
+    pub fn restore_page(&mut self, page: Page<(InodeId, u64), ExtentLocation>) -> bool {
+        self.extents.append_page(page)
+    }
+
+    pub fn restore_index_page(&mut self, page: Page<(SegmentId, InodeId, u64), ()>) -> bool {
+        self.segment_index.append_page(page)
+    }
+
+    pub fn restore_discarded_range(&mut self, inode: InodeId, range: Range<u64>) {
+        self.discarded_ranges.insert_range(inode, range);
+    }
+
+    pub fn restore_reservation(&mut self, inode: InodeId, range: Range<u64>) {
+        self.reservations.restore_row(inode, range);
+    }
+
+    pub fn restore_extent_count(&mut self, inode: InodeId, extent_count: u32) {
+        if extent_count >= MANY_EXTENTS_COUNT {
+            self.many_extent_inodes.insert(inode);
+        }
+    }
+}

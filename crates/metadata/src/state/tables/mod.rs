@@ -1,0 +1,29 @@
+//! One struct for each feature of a shard. A method takes the other tables that it needs as arguments.
+
+pub mod acls;
+pub mod directories;
+pub mod extent_location;
+pub mod extents;
+pub mod inode;
+pub mod inode_ranges;
+pub mod inodes;
+pub mod intents;
+pub mod lease_holders;
+pub mod legacy_history;
+pub mod lifetime;
+pub mod link_log;
+pub mod locks;
+pub mod longevity;
+pub mod packed_items;
+pub mod paged_map;
+pub mod pinned_segments;
+pub mod quota_table;
+pub mod reservations;
+pub mod row_sizes;
+pub mod seals;
+pub mod segments;
+pub mod sessions;
+pub mod trash;
+pub mod trees;
+pub mod usage;
+pub mod xattrs;

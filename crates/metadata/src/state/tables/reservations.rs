@@ -1,0 +1,87 @@
+//! The ranges that `fallocate` has reserved, and that no write has filled yet.
+//!
+//! Invariants: no extent overlaps a reserved range. An inode's `allocated_bytes` includes its reserved
+//! bytes, so they count toward its quotas.
+
+use std::ops::Range;
+
+use imbl::OrdMap;
+use shinglefs_protocol::InodeId;
+
+use super::inode_ranges::InodeRanges;
+
+#[derive(Clone, Default)]
+pub struct Reservations {
+    ranges: InodeRanges,
+    /// Derived: the sum of their lengths, for each inode that has any and in all.
+    inode_bytes: OrdMap<InodeId, u64>,
+    total_bytes: u64,
+}
+
+impl Reservations {
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    pub fn get_inode_bytes(&self, inode: InodeId) -> u64 {
+        self.inode_bytes.get(&inode).copied().unwrap_or(0)
+    }
+
+    pub fn count_rows(&self) -> usize {
+        self.ranges.count_ranges()
+    }
+
+    /// Returns the reserved bytes of `inode` in `range`.
+    pub fn count_bytes(&self, inode: InodeId, range: Range<u64>) -> u64 {
+        let gaps = self.ranges.list_gaps(inode, range.clone());
+        let gap_bytes: u64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
+        range.end - range.start - gap_bytes
+    }
+
+    /// Returns the bytes that were not reserved before.
+    pub fn insert_range(&mut self, inode: InodeId, range: Range<u64>) -> u64 {
+        let added_bytes = range.end - range.start - self.count_bytes(inode, range.clone());
+        // A log that grows by `fallocate` keeps one row.
+        let previous = (range.start.checked_sub(1))
+            .and_then(|offset| self.ranges.find_range(inode, offset))
+            .unwrap_or(range.clone());
+        (self.ranges).insert_range(inode, previous.start..range.end);
+        self.change_totals(inode, 0, added_bytes);
+        added_bytes
+    }
+
+    /// Returns the bytes that were reserved.
+    pub fn remove_range(&mut self, inode: InodeId, range: Range<u64>) -> u64 {
+        if !self.inode_bytes.contains_key(&inode) {
+            return 0;
+        }
+        let removed_bytes = self.count_bytes(inode, range.clone());
+        self.ranges.remove_range(inode, range);
+        self.change_totals(inode, removed_bytes, 0);
+        removed_bytes
+    }
+
+    fn change_totals(&mut self, inode: InodeId, removed_bytes: u64, added_bytes: u64) {
+        self.total_bytes = self.total_bytes + added_bytes - removed_bytes;
+        match self.get_inode_bytes(inode) + added_bytes - removed_bytes {
+            0 => self.inode_bytes.remove(&inode),
+            bytes => self.inode_bytes.insert(inode, bytes),
+        };
+    }
+
+    pub fn restore_row(&mut self, inode: InodeId, range: Range<u64>) {
+        self.change_totals(inode, 0, range.end - range.start);
+        self.ranges.insert_range(inode, range);
+    }
+
+    pub fn into_rows(self) -> impl Iterator<Item = (InodeId, Range<u64>)> {
+        self.ranges.into_ranges()
+    }
+}
+
+/// The bytes of a range that are not written.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct UnwrittenBytes {
+    pub reserved_bytes: u64,
+    pub hole_bytes: u64,
+}

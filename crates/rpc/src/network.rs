@@ -96,3 +96,17 @@ pub trait Network: Send + Sync {
         Link::default()
     }
 }
+
+/// Defines `poll_write` inside the `impl AsyncWrite` of a stream that has only vectored writes.
+#[macro_export]
+macro_rules! define_poll_write {
+    () => {
+        fn poll_write(
+            self: std::pin::Pin<&mut Self>,
+            context: &mut std::task::Context<'_>,
+            bytes: &[u8],
+        ) -> std::task::Poll<std::io::Result<usize>> {
+            self.poll_write_vectored(context, &[std::io::IoSlice::new(bytes)])
+        }
+    };
+}

@@ -3,15 +3,15 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, Context};
 use bytes::Bytes;
 use rustix::fs::{AtFlags, FileType};
 use rustix::io::Errno;
 use shinglefs_protocol::batch::{EntryChange, ListedEntry};
-use shinglefs_protocol::file::{CLUSTER_XATTR, FileKind};
+use shinglefs_protocol::file::CLUSTER_XATTR;
 
 use crate::directory::{Directory, get_descriptor_path};
-use crate::walk::{Visitor, report_children, walk_tree};
+use crate::walk::{Visitor, list_file_names, report_children, walk_tree};
 use crate::{Progress, run_blocking};
 
 struct Remover {
@@ -87,11 +87,7 @@ impl Visitor for Remover {
     }
 
     async fn visit_page(self: Arc<Self>, entries: Vec<ListedEntry>) -> bool {
-        let files = entries
-            .into_iter()
-            .filter(|entry| entry.kind != FileKind::Directory);
-        run_blocking(move || self.remove_entries(files.map(|entry| entry.name).collect(), false))
-            .await
+        run_blocking(move || self.remove_entries(list_file_names(entries), false)).await
     }
 
     fn enter_child(&self, _: &Bytes, directory: Directory) -> Result<Self> {

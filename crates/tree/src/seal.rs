@@ -3,17 +3,16 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail, Context};
 use bytes::Bytes;
 use rustix::fs::XattrFlags;
 use rustix::io::Errno;
 use shinglefs_protocol::batch::{ListedEntry, count_fitting_entries};
 use shinglefs_protocol::codec;
-use shinglefs_protocol::file::FileKind;
 use shinglefs_protocol::seal::{MAX_SEAL_COUNT, SEAL_XATTR, SealBatch};
 
 use crate::directory::Directory;
-use crate::walk::{Visitor, report_children, walk_tree};
+use crate::walk::{Visitor, list_file_names, report_children, walk_tree};
 use crate::{Progress, run_blocking};
 
 struct Sealer {
@@ -92,10 +91,7 @@ impl Visitor for Sealer {
     }
 
     async fn visit_page(self: Arc<Self>, entries: Vec<ListedEntry>) -> bool {
-        let files = entries
-            .into_iter()
-            .filter(|entry| entry.kind != FileKind::Directory);
-        let names = Vec::from_iter(files.map(|entry| entry.name));
+        let names = list_file_names(entries);
         run_blocking(move || self.change_entries(&names)).await
     }
 

@@ -122,3 +122,11 @@ async fn visit_children<V: Visitor>(
     let (results, visitor) = (tasks.join_all().await, visitor.clone());
     run_blocking(move || visitor.finish_children(results)).await
 }
+
+/// Omits the directories.
+pub fn list_file_names(entries: Vec<ListedEntry>) -> Vec<Bytes> {
+    let files = entries
+        .into_iter()
+        .filter(|entry| entry.kind != FileKind::Directory);
+    files.map(|entry| entry.name).collect()
+}

@@ -11,6 +11,8 @@ MNT_FORCE, MNT_DETACH = 1, 2
 CLONE_NEWNET = 0x40000000
 IOCB_CMD_PWRITE = 1
 AIO_CONTEXT = ctypes.c_ulong()
+CALL_NUMBERS = {"x86_64": (206, 209, 208), "aarch64": (0, 2, 4)}
+IO_SETUP, IO_SUBMIT, IO_GETEVENTS = CALL_NUMBERS[platform.machine()]
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 LIBC.mmap.restype = ctypes.c_void_p
@@ -38,11 +40,8 @@ def write_asynchronously(descriptor, address, length_bytes, offset, flags=0):
 
 def submit_writes(writes):
     """Do the same for several writes in one call."""
-    io_setup, io_submit, io_getevents = {"x86_64": (206, 209, 208), "aarch64": (0, 2, 4)}[
-        platform.machine()
-    ]
     if not AIO_CONTEXT.value:
-        call_kernel(io_setup, 16, ctypes.addressof(AIO_CONTEXT))
+        call_kernel(IO_SETUP, 16, ctypes.addressof(AIO_CONTEXT))
     iocbs = [
         ctypes.create_string_buffer(
             struct.pack("Q4xIH2xIQQq16x", index, flags, IOCB_CMD_PWRITE, *fields)
@@ -52,8 +51,8 @@ def submit_writes(writes):
     count = len(iocbs)
     pointers = (ctypes.c_void_p * count)(*map(ctypes.addressof, iocbs))
     events = (ctypes.c_long * 4 * count)()
-    call_kernel(io_submit, AIO_CONTEXT.value, count, ctypes.addressof(pointers))
-    call_kernel(io_getevents, AIO_CONTEXT.value, count, count, ctypes.addressof(events), 0)
+    call_kernel(IO_SUBMIT, AIO_CONTEXT.value, count, ctypes.addressof(pointers))
+    call_kernel(IO_GETEVENTS, AIO_CONTEXT.value, count, count, ctypes.addressof(events), 0)
     results = [result for _, _, result, _ in sorted(map(tuple, events))]
     return [errno.errorcode[-result] if result < 0 else result for result in results]
 
@@ -93,3 +92,15 @@ def create_skewed_environment(output_directory, offset_seconds):
             check=True,
         )
     return {**os.environ, "LD_PRELOAD": path}
+
+
+def overwrite_and_append(descriptor, header, record, length_bytes):
+    """Submit each write in its own call, and then wait for both."""
+    blocks, events = [], (ctypes.c_long * 4 * 2)()
+    for flags, buffer in ((0, header), (os.RWF_APPEND, record)):
+        fields = flags, IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer), length_bytes
+        blocks.append(ctypes.create_string_buffer(struct.pack("12xIH2xIQQ24x", *fields)))
+    for pointer in [ctypes.pointer(block) for block in blocks]:
+        call_kernel(IO_SUBMIT, AIO_CONTEXT.value, 1, ctypes.addressof(pointer))
+    call_kernel(IO_GETEVENTS, AIO_CONTEXT.value, 2, 2, ctypes.addressof(events), 0)
+    assert [event[2] for event in events] == [length_bytes] * 2

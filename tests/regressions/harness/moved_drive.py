@@ -1,5 +1,7 @@
 """Moves a drive to a node that already has a column of each segment."""
 
+import os
+
 from harness.calls import wait_until
 
 SOURCE_NODE, TARGET_NODE = 8, 9
@@ -16,3 +18,11 @@ def move_drive(cluster):
     cluster.edit_config(TARGET_NODE, r"^data_drives = \[", rf'\g<0>"{path}",')
     cluster.start_nodes([SOURCE_NODE, TARGET_NODE])
     assert wait_until(lambda: count_target_drives(cluster) > drive_count, 30)
+
+
+def rename_drives(cluster, nodes, old_suffix, new_suffix):
+    cluster.stop_nodes(nodes)
+    for node in nodes:
+        path = cluster.get_drive_path(node, 0)
+        os.rename(path + old_suffix, path + new_suffix)
+    cluster.start_nodes(nodes)

@@ -140,10 +140,10 @@ async fn only_a_node_has_the_methods_of_nodes_relayed() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn searches_for_relays_do_not_grow_with_the_number_of_slow_servers() {
-    let (network, mut servers) = (MemoryNetwork::new(1), Vec::new());
-    let addresses = Vec::from_iter((0..80).map(|index| Address::from(format!("server-{index}"))));
+async fn start_relays(network: &MemoryNetwork, count: usize) -> (Vec<Address>, Vec<RpcServer>) {
+    let mut servers = Vec::new();
+    let addresses =
+        Vec::from_iter((0..count).map(|index| Address::from(format!("server-{index}"))));
     for address in &addresses {
         let host = network.create_host(address, Role::Node);
         let mut router = create_router(RecordedValues::default());
@@ -152,6 +152,15 @@ async fn searches_for_relays_do_not_grow_with_the_number_of_slow_servers() {
             host.listen(address).await.unwrap(),
             router,
         ));
+    }
+    (addresses, servers)
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_for_relays_do_not_grow_with_the_number_of_slow_servers() {
+    let network = MemoryNetwork::new(1);
+    let (addresses, _servers) = start_relays(&network, 80).await;
+    for address in &addresses {
         network.set_host_delay(address, Duration::from_secs(2));
     }
     let search_count = Arc::new(AtomicUsize::new(0));
@@ -171,17 +180,8 @@ async fn searches_for_relays_do_not_grow_with_the_number_of_slow_servers() {
 #[tokio::test(start_paused = true)]
 async fn loss_on_the_callers_own_link_fails_hardly_any_call() {
     const CALL_COUNT: usize = 100;
-    let (network, mut servers) = (MemoryNetwork::new(1), Vec::new());
-    let addresses = Vec::from_iter((0..40).map(|index| Address::from(format!("server-{index}"))));
-    for address in &addresses {
-        let host = network.create_host(address, Role::Node);
-        let mut router = create_router(RecordedValues::default());
-        router.add_relay(RpcClient::new(host.clone()), |_| true);
-        servers.push(RpcServer::start(
-            host.listen(address).await.unwrap(),
-            router,
-        ));
-    }
+    let network = MemoryNetwork::new(1);
+    let (addresses, _servers) = start_relays(&network, 40).await;
     let candidates = addresses[..2].to_vec();
     let client = RpcClient::new(network.create_host("client", Role::Client))
         .with_relays(move |_| candidates.clone());

@@ -125,13 +125,7 @@ impl AsyncRead for ProcessStream {
 }
 
 impl AsyncWrite for ProcessStream {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
-    }
+    shinglefs_rpc::define_poll_write!();
 
     fn poll_write_vectored(
         mut self: Pin<&mut Self>,

@@ -245,19 +245,24 @@ pub fn assert_shard_has_no_leader(cluster: &mut Cluster, nodes: &[usize]) {
     }
 }
 
+/// Restarts the other voters twice without that node, and then with it.
+fn assert_shard_waits_for_node_2(cluster: &mut Cluster) {
+    let nodes = [0, 1, 3, 4];
+    for _ in 0..2 {
+        nodes.iter().for_each(|&node| cluster.start_node(node));
+        assert_shard_has_no_leader(cluster, &nodes);
+        nodes.iter().for_each(|&node| cluster.cut_power(node));
+    }
+    (0..5).for_each(|node| cluster.start_node(node));
+    verify_files(cluster, &[100, 200]);
+}
+
 #[test]
 fn two_old_drives_wait_for_the_only_voter_with_a_change() {
     // With 200 writes, the marks move to further zones.
     for (seed, write_count) in [(1, 0), (2, 1), (3, 200)] {
         let mut cluster = create_stopped_cluster(seed, &[0, 1], write_count);
-        let nodes = [0, 1, 3, 4];
-        for _ in 0..2 {
-            nodes.iter().for_each(|&node| cluster.start_node(node));
-            assert_shard_has_no_leader(&mut cluster, &nodes);
-            nodes.iter().for_each(|&node| cluster.cut_power(node));
-        }
-        (0..5).for_each(|node| cluster.start_node(node));
-        verify_files(&mut cluster, &[100, 200]);
+        assert_shard_waits_for_node_2(&mut cluster);
     }
 }
 
@@ -303,14 +308,7 @@ fn damage_commit_marks(cluster: &Cluster, node: usize) {
 fn two_old_drives_with_unreadable_marks_wait_across_restarts() {
     let mut cluster = create_stopped_cluster(7, &[0, 1], 1);
     (0..2).for_each(|node| damage_commit_marks(&cluster, node));
-    let nodes = [0, 1, 3, 4];
-    for _ in 0..2 {
-        nodes.iter().for_each(|&node| cluster.start_node(node));
-        assert_shard_has_no_leader(&mut cluster, &nodes);
-        nodes.iter().for_each(|&node| cluster.cut_power(node));
-    }
-    (0..5).for_each(|node| cluster.start_node(node));
-    verify_files(&mut cluster, &[100, 200]);
+    assert_shard_waits_for_node_2(&mut cluster);
 }
 
 #[test]

@@ -11,7 +11,8 @@ import sqlite3
 import time
 
 from harness.calls import get_outcome
-from harness.files import KIB, MIB, write_file
+from harness.files import MIB
+from harness.quota_databases import count_versions, fill_quota
 from harness.scenario import IS_CONTROL, run_scenario
 
 ROW_COUNT = 100
@@ -22,14 +23,6 @@ def create_database(path):
         connection.execute("CREATE TABLE items(version, padding)")
         connection.executemany("INSERT INTO items VALUES (2, ?)", [(b"x" * 900,)] * ROW_COUNT)
         connection.commit()
-
-
-def fill_quota(directory):
-    for size_bytes in (128 * KIB, 16 * KIB, KIB):
-        for index in range(100):
-            path = f"{directory}/filler-{size_bytes}-{index}"
-            if get_outcome(write_file, path, bytes(size_bytes)) != "ok":
-                break
 
 
 def update_rows(directory, other_directory):
@@ -49,14 +42,6 @@ def update_rows(directory, other_directory):
             return 2
         finally:
             get_outcome(os.close, log_descriptor)
-
-
-def count_versions(path):
-    with contextlib.closing(sqlite3.connect(path)) as connection:
-        try:
-            return dict(connection.execute("SELECT version, count(*) FROM items GROUP BY 1"))
-        except sqlite3.DatabaseError as error:
-            return repr(error)
 
 
 def check_cluster(cluster):

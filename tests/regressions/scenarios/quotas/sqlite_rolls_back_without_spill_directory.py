@@ -14,6 +14,7 @@ import time
 
 from harness.calls import get_outcome
 from harness.files import KIB, MIB, write_file
+from harness.quota_databases import count_versions
 from harness.scenario import IS_CONTROL, run_scenario
 
 ROW_COUNT = 100
@@ -44,14 +45,6 @@ def exceed_quota(path, other_directory):
             connection.executemany("INSERT INTO items VALUES (2, ?)", [(b"x" * 900,)] * 2000)
             connection.commit()
             raise AssertionError("the transaction did not reach the quota")
-
-
-def count_versions(path):
-    with contextlib.closing(sqlite3.connect(path)) as connection:
-        try:
-            return dict(connection.execute("SELECT version, count(*) FROM items GROUP BY 1"))
-        except sqlite3.DatabaseError as error:
-            return repr(error)
 
 
 def check_cluster(cluster):

@@ -7,20 +7,12 @@ lost.
 With --control, the drives are absent only for the 30 s after the recovery.
 """
 
-import os
 import time
 
 from harness.calls import wait_until
 from harness.files import MIB
+from harness.moved_drive import rename_drives
 from harness.scenario import IS_CONTROL, run_scenario
-
-
-def rename_drives(cluster, nodes, old_suffix, new_suffix):
-    cluster.stop_nodes(nodes)
-    for node in nodes:
-        path = cluster.get_drive_path(node, 0)
-        os.rename(path + old_suffix, path + new_suffix)
-    cluster.start_nodes(nodes)
 
 
 def check_cluster(cluster):

@@ -6,27 +6,13 @@
 """
 
 import os
-import subprocess
 import time
 
-from harness.calls import get_outcome, wait_until
+from harness.calls import get_outcome
 from harness.files import MIB, generate_bytes, write_file
+from harness.interrupted_recoveries import COMMAND, interrupt_recovery
 from harness.scenario import IS_CONTROL, run_scenario
 from harness.shards import create_shard_directories
-
-COMMAND = "metadata recover --accept-loss"
-
-
-def interrupt_recovery(cluster, directory):
-    config_path = f"{cluster.directory}/admin.toml"
-    process = subprocess.Popen([cluster.binary, *COMMAND.split(), "--config", config_path])
-
-    def has_temporary_file():
-        return get_outcome(os.listdir, directory) == "ok" and len(os.listdir(directory)) > 1
-
-    assert wait_until(lambda: has_temporary_file() or process.poll() is not None, 60, 0.01)
-    process.kill()
-    process.wait()
 
 
 def check_cluster(cluster):

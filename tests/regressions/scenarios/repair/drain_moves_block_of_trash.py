@@ -10,20 +10,14 @@ import os
 import time
 
 from harness.calls import wait_until
+from harness.lost_codewords import lose_codeword
 from harness.scenario import IS_CONTROL, run_scenario
 
 
 def check_cluster(cluster):
     cluster.dataset.write_files({"file": 30_000_000})
     path = cluster.dataset.get_path("file")
-    time.sleep(3)
-    columns = max(cluster.list_segments().values(), key=len)
-    cluster.restart_cluster()
-    node = columns[2].node
-    cluster.stop_nodes([node])
-    for column in columns[:2]:
-        cluster.inject_fault(column.node, 0, f"bit-flip:{column.zone}:20:{100 * column.node}")
-    assert wait_until(lambda: cluster.get_status()["lost_bytes"], 90, 1)
+    node = lose_codeword(cluster)
     time.sleep(10)
     os.unlink(path)
     time.sleep(5)

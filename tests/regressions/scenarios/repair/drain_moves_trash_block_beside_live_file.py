@@ -11,6 +11,7 @@ import time
 
 from harness.calls import wait_until
 from harness.files import generate_bytes, write_file
+from harness.lost_codewords import lose_codeword
 from harness.scenario import IS_CONTROL, run_scenario
 
 
@@ -19,14 +20,7 @@ def check_cluster(cluster):
     path = cluster.dataset.get_path("file")
     if not IS_CONTROL:
         write_file(cluster.dataset.get_path("other"), generate_bytes(1, 3_500_000))
-    time.sleep(3)
-    columns = max(cluster.list_segments().values(), key=len)
-    cluster.restart_cluster()
-    node = columns[2].node
-    cluster.stop_nodes([node])
-    for column in columns[:2]:
-        cluster.inject_fault(column.node, 0, f"bit-flip:{column.zone}:20:{100 * column.node}")
-    assert wait_until(lambda: cluster.get_status()["lost_bytes"], 90, 1)
+    node = lose_codeword(cluster)
     time.sleep(15)  # The lost blocks are read again 13 s and 26 s after their loss.
     cluster.check_admin(f"drain --node {node}")
     cluster.start_node(node)

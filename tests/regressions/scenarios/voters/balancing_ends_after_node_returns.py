@@ -6,23 +6,9 @@ other nodes without end, each with a copy of its shard.
 With --control, the node loses its voters by a drain, which is then canceled.
 """
 
-import time
-
 from harness.calls import wait_until
-from harness.cluster import log
 from harness.scenario import IS_CONTROL, run_scenario
-
-# Balancing starts after 30 s without a change, and each move takes 10 s.
-BALANCE_TIMEOUT_SECONDS, STABLE_SECONDS = 240, 70
-
-
-def list_voters(cluster):
-    status = cluster.get_status()
-    return [sorted(group["voters"]) for group in [status["cluster_map"], *status["shards"]]]
-
-
-def count_replicas(cluster, node):
-    return sum(node in voters for voters in list_voters(cluster))
+from harness.voter_balancing import check_balancing_ends, count_replicas
 
 
 def check_cluster(cluster):
@@ -39,20 +25,7 @@ def check_cluster(cluster):
     else:
         cluster.start_nodes([node])
     cluster.wait_until_healthy()
-    previous_voters, change_count = list_voters(cluster), 0
-    start_time = change_time = time.monotonic()
-    while time.monotonic() - start_time < BALANCE_TIMEOUT_SECONDS:
-        time.sleep(3)
-        if (voters := list_voters(cluster)) != previous_voters:
-            log(voters)
-            previous_voters, change_time = voters, time.monotonic()
-            change_count += 1
-        if time.monotonic() - change_time > STABLE_SECONDS:
-            return None
-    return (
-        f"the voters changed {change_count} times in {BALANCE_TIMEOUT_SECONDS} s,"
-        f" and node {node} has {count_replicas(cluster, node)} replicas"
-    )
+    return check_balancing_ends(cluster, node)
 
 
 settings = {"grace_period": "15s"}

@@ -18,6 +18,23 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::leader::Service;
+use crate::leader::allocation::AllocationService;
+use crate::leader::columns::ColumnService;
+use crate::leader::context::LeaderContext;
+use crate::leader::coordinator::Coordinator;
+use crate::leader::credits::CreditService;
+use crate::leader::drain::DrainService;
+use crate::leader::leased_reads::LeasedReadService;
+use crate::leader::lock_queue::LockService;
+use crate::leader::mutations::MutationService;
+use crate::leader::participant::IntentService;
+use crate::leader::quotas::QuotaService;
+use crate::leader::range_leases::RangeLeases;
+use crate::leader::reads::ReadService;
+use crate::leader::seals::SealService;
+use crate::leader::sessions::SessionService;
+use crate::leader::trash::TrashService;
 use crate::state::{Change, Operation, RequestResult, ShardState};
 use crate::{MetadataConfig, ShardLeader};
 
@@ -85,7 +102,7 @@ impl MetadataService {
         })
     }
 
-    fn add_route<R, F>(
+    fn add_leader_route<R, F>(
         self: &Arc<Self>,
         router: &mut Router,
         handle: impl Fn(Arc<ShardLeader>, R) -> F + Copy + Send + Sync + 'static,
@@ -98,51 +115,70 @@ impl MetadataService {
             let service = service.clone();
             async move {
                 let leader = service.find_leader(request.shard()).await?;
-                leader.request_rate.count_request();
-                leader.run_in_term(handle(leader.clone(), request)).await
+                leader.context.capacity.request_rate.count_request();
+                leader
+                    .context
+                    .run_in_term(handle(leader.clone(), request))
+                    .await
             }
         });
     }
 
-    fn add_mutation<M, F>(
+    fn add_route<S: Service, R, F>(
         self: &Arc<Self>,
         router: &mut Router,
-        handle: impl Fn(Arc<ShardLeader>, RequestId, M) -> F + Copy + Send + Sync + 'static,
+        handle: impl Fn(Arc<S>, R) -> F + Copy + Send + Sync + 'static,
+    ) where
+        R: ShardRequest,
+        F: Future<Output = Result<R::Response>> + Send + 'static,
+    {
+        self.add_leader_route(router, move |leader, request| {
+            handle(S::select_from(&leader), request)
+        });
+    }
+
+    fn add_mutation<S: Service, M, F>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handle: impl Fn(Arc<S>, RequestId, M) -> F + Copy + Send + Sync + 'static,
     ) where
         M: Mutation,
         F: Future<Output = Result<RequestResult>> + Send + 'static,
     {
-        self.add_route(
+        self.add_leader_route(
             router,
             move |leader, request: SessionRequest<M>| async move {
-                let _slot = leader.admit_mutation(request.deadline).await?;
-                let execution = handle(leader.clone(), request.id, request.mutation);
-                leader.execute_mutation(request.id, execution).await
+                let mutations = MutationService::select_from(&leader);
+                let _slot = mutations.admit_mutation(request.deadline).await?;
+                let execution = handle(S::select_from(&leader), request.id, request.mutation);
+                mutations.execute_mutation(request.id, execution).await
             },
         );
     }
 
     /// Adds [`WithLookups`] for a mutation, which `handle` executes.
-    fn add_lookups<M, F>(
+    fn add_lookups<S: Service, M, F>(
         self: &Arc<Self>,
         router: &mut Router,
-        handle: impl Fn(Arc<ShardLeader>, RequestId, M) -> F + Copy + Send + Sync + 'static,
+        handle: impl Fn(Arc<S>, RequestId, M) -> F + Copy + Send + Sync + 'static,
     ) where
         M: Mutation,
         F: Future<Output = Result<M::Response>> + Send + 'static,
     {
-        self.add_route(
+        self.add_leader_route(
             router,
             move |leader, request: SessionRequest<WithLookups<M>>| async move {
-                let _slot = leader.admit_mutation(request.deadline).await?;
+                let mutations = MutationService::select_from(&leader);
+                let _slot = mutations.admit_mutation(request.deadline).await?;
                 let WithLookups {
                     mutation,
                     holder,
                     locations,
                 } = request.mutation;
                 let arrival_time = Instant::now();
-                let response = handle(leader.clone(), request.id, mutation).await?;
-                let lookups = leader.look_up_after_mutation(holder, &locations, arrival_time);
+                let response = handle(S::select_from(&leader), request.id, mutation).await?;
+                let reads = LeasedReadService::select_from(&leader);
+                let lookups = reads.look_up_after_mutation(holder, &locations, arrival_time);
                 Ok((response, lookups.await))
             },
         );
@@ -150,134 +186,139 @@ impl MetadataService {
 
     /// Adds a mutation that is one log entry and needs no soft state.
     fn add_change<M: Mutation>(self: &Arc<Self>, router: &mut Router, wrap: fn(M) -> Change) {
-        self.add_mutation(router, move |leader, id, request| {
-            leader.commit_change(id, wrap(request))
-        });
+        self.add_mutation(
+            router,
+            move |mutations: Arc<MutationService>, id, request| {
+                mutations.commit_change(id, wrap(request))
+            },
+        );
     }
 
     fn add_operation<M: Mutation>(self: &Arc<Self>, router: &mut Router, wrap: fn(M) -> Operation) {
-        self.add_mutation(router, move |leader, id, request| {
-            leader.change_namespace(id, wrap(request), Vec::new(), Default::default())
+        self.add_mutation(router, move |coordinator: Arc<Coordinator>, id, request| {
+            coordinator.change_namespace(id, wrap(request), Vec::new(), Default::default())
         });
     }
 
     pub fn register_routes(self: &Arc<Self>, router: &mut Router) {
-        self.add_route(router, ShardLeader::open_session);
-        self.add_route(router, ShardLeader::replace_sessions);
-        self.add_route(router, ShardLeader::close_session);
-        self.add_route(router, ShardLeader::renew_session);
-        self.add_route(router, ShardLeader::list_holders);
+        self.add_route(router, SessionService::open_session);
+        self.add_route(router, SessionService::replace_sessions);
+        self.add_route(router, SessionService::close_session);
+        self.add_route(router, SessionService::renew_session);
+        self.add_route(router, SessionService::list_holders);
 
-        self.add_route(router, ShardLeader::look_up);
-        self.add_route(router, ShardLeader::get_attributes);
-        self.add_route(router, ShardLeader::list_directory);
-        self.add_route(router, ShardLeader::wait_for_recalls);
-        self.add_route(router, ShardLeader::read_directory);
-        self.add_route(router, ShardLeader::read_symlink);
-        self.add_route(router, ShardLeader::open_file);
-        self.add_route(router, ShardLeader::get_extents);
-        self.add_route(router, ShardLeader::exchange_leases);
-        self.add_route(router, ShardLeader::find_changed_ranges);
-        self.add_route(router, ShardLeader::list_newer_ranges);
-        self.add_route(router, ShardLeader::get_xattrs);
-        self.add_route(router, ShardLeader::get_batch_attributes);
-        self.add_route(router, ShardLeader::find_lock_conflict);
-        self.add_route(router, ShardLeader::announce_close);
-        self.add_route(router, ShardLeader::reserve_inodes);
+        self.add_route(router, LeasedReadService::look_up);
+        self.add_route(router, LeasedReadService::get_attributes);
+        self.add_route(router, LeasedReadService::list_directory);
+        self.add_route(router, LeasedReadService::wait_for_recalls);
+        self.add_route(router, ReadService::read_directory);
+        self.add_route(router, ReadService::read_symlink);
+        self.add_route(router, ReadService::open_file);
+        self.add_route(router, ReadService::get_extents);
+        self.add_route(router, RangeLeases::exchange_leases);
+        self.add_route(router, RangeLeases::find_changed_ranges);
+        self.add_route(router, RangeLeases::list_newer_ranges);
+        self.add_route(router, ReadService::get_xattrs);
+        self.add_route(router, ReadService::get_batch_attributes);
+        self.add_route(router, LockService::find_lock_conflict);
+        self.add_route(router, LockService::announce_close);
+        self.add_route(router, Coordinator::reserve_inodes);
         self.add_operation::<CreateInode>(router, Operation::Create);
-        self.add_lookups(router, ShardLeader::create_leased_file);
+        self.add_lookups(router, Coordinator::create_leased_file);
         self.add_operation(router, Operation::Clone);
-        self.add_route(router, |leader, request| {
-            leader.change_file(request, Change::CloneRange)
+        self.add_route(router, |mutations: Arc<MutationService>, request| {
+            mutations.change_file(request, Change::CloneRange)
         });
         self.add_operation::<CreateLink>(router, Operation::Link);
         self.add_operation::<RemoveEntry>(router, Operation::Remove);
         self.add_operation::<RenameEntry>(router, Operation::Rename);
-        self.add_mutation(router, |leader, id, removal: Conditional<RemoveEntry>| {
-            let operation = Operation::Remove(removal.request);
-            leader.change_namespace(id, operation, removal.expected_entries, Default::default())
-        });
-        self.add_lookups(
+        self.add_mutation(
             router,
-            |leader, id, rename: Conditional<RenameEntry>| async move {
-                let (operation, entries) =
-                    (Operation::Rename(rename.request), rename.expected_entries);
-                let execution =
-                    (leader.clone()).change_namespace(id, operation, entries, Default::default());
-                leader.execute_mutation(id, execution).await
+            |coordinator: Arc<Coordinator>, id, removal: Conditional<RemoveEntry>| {
+                let operation = Operation::Remove(removal.request);
+                coordinator.change_namespace(
+                    id,
+                    operation,
+                    removal.expected_entries,
+                    Default::default(),
+                )
             },
         );
-        self.add_lookups(router, |leader, id, commit: CommitWrites| async move {
-            let execution = (leader.clone()).commit_change(id, Change::CommitWrites(commit));
-            leader.execute_mutation(id, execution).await
-        });
-        self.add_route(router, |leader, request| {
-            leader.change_file(request, |request| Change::SetAttributes {
+        self.add_lookups(router, Coordinator::rename_entry);
+        self.add_lookups(
+            router,
+            |mutations: Arc<MutationService>, id, commit: CommitWrites| async move {
+                let execution = (mutations.clone()).commit_change(id, Change::CommitWrites(commit));
+                mutations.execute_mutation(id, execution).await
+            },
+        );
+        self.add_route(router, |mutations: Arc<MutationService>, request| {
+            mutations.change_file(request, |request| Change::SetAttributes {
                 request,
                 is_lease_expired: true,
             })
         });
-        self.add_route(router, |leader, request| {
-            leader.change_file(request, Change::ChangeRange)
+        self.add_route(router, |mutations: Arc<MutationService>, request| {
+            mutations.change_file(request, Change::ChangeRange)
         });
         self.add_change::<CommitWrites>(router, Change::CommitWrites);
         self.add_change::<SetXattr>(router, Change::SetXattr);
-        self.add_mutation(router, ShardLeader::set_lock);
-        self.add_mutation(router, ShardLeader::change_seals);
+        self.add_mutation(router, LockService::set_lock);
+        self.add_mutation(router, SealService::change_seals);
 
-        self.add_route(router, ShardLeader::grant_stripe);
-        self.add_route(router, ShardLeader::report_grants);
-        self.add_route(router, ShardLeader::get_segment);
-        self.add_route(router, ShardLeader::reserve_space);
+        self.add_route(router, AllocationService::grant_stripe);
+        self.add_route(router, AllocationService::report_grants);
+        self.add_route(router, ReadService::get_segment);
+        self.add_route(router, AllocationService::reserve_space);
 
-        self.add_mutation(router, ShardLeader::relocate_extents);
-        self.add_route(router, ShardLeader::list_live_extents);
-        self.add_route(router, ShardLeader::seal_segment);
-        self.add_route(router, ShardLeader::list_segments);
-        self.add_route(router, ShardLeader::list_columns);
-        self.add_route(router, ShardLeader::list_inodes);
-        self.add_route(router, ShardLeader::find_name);
-        self.add_route(router, ShardLeader::repair_namespace);
-        self.add_route(router, ShardLeader::get_loss_time);
-        self.add_route(router, ShardLeader::list_link_changes);
-        self.add_route(router, ShardLeader::list_applied_transactions);
-        self.add_route(router, ShardLeader::find_orphan_zones);
-        self.add_route(router, ShardLeader::adopt_column);
-        self.add_route(router, ShardLeader::report_damaged_column);
-        self.add_route(router, ShardLeader::mark_extents_lost);
-        self.add_route(router, ShardLeader::record_lost_blocks);
-        self.add_route(router, ShardLeader::find_dependent_segment);
-        self.add_route(router, ShardLeader::list_absent_zones);
-        self.add_route(router, ShardLeader::allocate_column);
-        self.add_route(router, ShardLeader::replace_column);
+        self.add_mutation(router, MutationService::relocate_extents);
+        self.add_route(router, ReadService::list_live_extents);
+        self.add_route(router, AllocationService::seal_segment);
+        self.add_route(router, ReadService::list_segments);
+        self.add_route(router, ReadService::list_columns);
+        self.add_route(router, ReadService::list_inodes);
+        self.add_route(router, ReadService::find_name);
+        self.add_route(router, MutationService::repair_namespace);
+        self.add_route(router, ReadService::get_loss_time);
+        self.add_route(router, ReadService::list_link_changes);
+        self.add_route(router, ReadService::list_applied_transactions);
+        self.add_route(router, ColumnService::find_orphan_zones);
+        self.add_route(router, ColumnService::adopt_column);
+        self.add_route(router, ColumnService::report_damaged_column);
+        self.add_route(router, ColumnService::mark_extents_lost);
+        self.add_route(router, ColumnService::record_lost_blocks);
+        self.add_route(router, DrainService::find_dependent_segment);
+        self.add_route(router, ColumnService::list_absent_zones);
+        self.add_route(router, ColumnService::allocate_column);
+        self.add_route(router, ColumnService::replace_column);
 
-        self.add_route(router, ShardLeader::acquire_credit);
-        self.add_route(router, ShardLeader::change_quota);
-        self.add_route(router, ShardLeader::synchronize_quotas);
-        self.add_route(router, ShardLeader::get_tree_quotas);
-        self.add_route(router, ShardLeader::answer_exchange);
-        self.add_route(router, ShardLeader::assign_tree);
-        self.add_route(router, ShardLeader::adopt_unnamed_file);
-        self.add_route(router, ShardLeader::rescan_trees);
-        self.add_route(router, ShardLeader::correct_trees);
-        self.add_route(router, ShardLeader::find_links);
-        self.add_route(router, ShardLeader::start_link_search);
-        self.add_route(router, ShardLeader::refresh_usage);
-        self.add_route(router, ShardLeader::report_usage);
-        self.add_route(router, ShardLeader::check_orphans);
-        self.add_route(router, ShardLeader::list_inode_trees);
-        self.add_route(router, ShardLeader::list_trash);
-        self.add_route(router, ShardLeader::describe_trash);
-        self.add_route(router, ShardLeader::list_damaged_trash);
-        self.add_route(router, ShardLeader::purge_trash);
-        self.add_route(router, ShardLeader::pin_segments);
+        self.add_route(router, CreditService::acquire_credit);
+        self.add_route(router, QuotaService::change_quota);
+        self.add_route(router, QuotaService::synchronize_quotas);
+        self.add_route(router, QuotaService::get_tree_quotas);
+        self.add_route(router, QuotaService::answer_exchange);
+        self.add_route(router, QuotaService::assign_tree);
+        self.add_route(router, QuotaService::adopt_unnamed_file);
+        self.add_route(router, QuotaService::rescan_trees);
+        self.add_route(router, QuotaService::correct_trees);
+        self.add_route(router, QuotaService::find_links);
+        self.add_route(router, QuotaService::start_link_search);
+        self.add_route(router, QuotaService::refresh_usage);
+        self.add_route(router, QuotaService::report_usage);
+        self.add_route(router, QuotaService::check_orphans);
+        self.add_route(router, QuotaService::list_inode_trees);
+        self.add_route(router, TrashService::list_trash);
+        self.add_route(router, TrashService::describe_trash);
+        self.add_route(router, TrashService::list_damaged_trash);
+        self.add_route(router, TrashService::purge_trash);
+        self.add_route(router, TrashService::pin_segments);
         self.add_operation(router, Operation::Restore);
 
-        self.add_route(router, ShardLeader::prepare_transaction);
-        self.add_route(router, ShardLeader::finish_transaction);
-        self.add_route(router, ShardLeader::get_decision);
-        self.add_route(router, ShardLeader::read_entry);
-        self.add_route(router, ShardLeader::find_ancestor);
+        self.add_route(router, IntentService::prepare_transaction);
+        self.add_route(router, IntentService::finish_transaction);
+        self.add_route(router, Coordinator::get_decision);
+        self.add_route(router, IntentService::read_entry);
+        self.add_route(router, IntentService::find_ancestor);
     }
 }
 
@@ -311,7 +352,7 @@ struct LeaderRegistration<'a> {
 
 impl Drop for LeaderRegistration<'_> {
     fn drop(&mut self) {
-        self.leader.stop();
+        self.leader.context.end_term();
         self.shared
             .leaders
             .write()
@@ -333,7 +374,7 @@ async fn follow_leadership(shared: Arc<Shared>, group: Arc<Group<ShardState>>) {
             let term = term?;
             verification.wait_for(is_verified).await.ok()?;
             let (environment, config) = (shared.environment.clone(), shared.config.clone());
-            let leader = ShardLeader::start(
+            let context = LeaderContext::new(
                 shard,
                 term,
                 group.clone(),
@@ -341,6 +382,7 @@ async fn follow_leadership(shared: Arc<Shared>, group: Arc<Group<ShardState>>) {
                 environment,
                 config,
             );
+            let leader = ShardLeader::start(context);
             shared.leaders.write().insert(shard, leader.clone());
             let _registration = LeaderRegistration {
                 shared: &shared,

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shinglefs_allocation::{Allocator, FenceTask, OpenTask, Reply, Task};
+use parking_lot::Mutex;
+use shinglefs_allocation::{Allocator, FenceTask, OpenTask, Reply, ResumeTask, Task};
+use shinglefs_protocol::cluster::AllocationReport;
 use shinglefs_protocol::drive::{BindNodeZone, FenceZone, FinishZone};
 use shinglefs_protocol::grant::{GrantStripe, GrantedStripe, ReportGrants, ReserveSpace};
 use shinglefs_protocol::maintenance::SealSegment;
@@ -14,8 +16,9 @@ use shinglefs_protocol::{DriveId, Error, Result, SegmentId, SessionId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use super::ShardLeader;
-use super::zones::BACKGROUND_DRIVE_TIMEOUT;
+use super::columns::ColumnService;
+use super::context::{BACKGROUND_DRIVE_TIMEOUT, LeaderContext};
+use super::resume::SegmentResumer;
 use crate::state::Action;
 
 /// About the time that a drive takes for one cell.
@@ -23,14 +26,51 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) type AllocatorChange = Box<dyn FnOnce(&mut Allocator) + Send>;
 
-impl ShardLeader {
+pub struct AllocationService {
+    context: Arc<LeaderContext>,
+    columns: Arc<ColumnService>,
+    resumer: Arc<SegmentResumer>,
+    /// Locked before the replicated state is read, and never together with the soft state.
+    allocator: Mutex<Allocator>,
+    allocator_changes: mpsc::UnboundedSender<AllocatorChange>,
+}
+
+impl AllocationService {
+    pub fn new(
+        context: Arc<LeaderContext>,
+        columns: Arc<ColumnService>,
+        resumer: Arc<SegmentResumer>,
+        allocator_changes: mpsc::UnboundedSender<AllocatorChange>,
+    ) -> Self {
+        let allocator = context.group.read(|state| {
+            let segments = state
+                .segments
+                .list_open_segments()
+                .map(|segment| &**segment);
+            let shared_segments = segments.filter(|segment| segment.state == SegmentState::Shared);
+            Allocator::new(
+                context.term,
+                shared_segments,
+                context.environment.create_generator(),
+                Instant::now(),
+            )
+        });
+        Self {
+            allocator: Mutex::new(allocator),
+            allocator_changes,
+            context,
+            columns,
+            resumer,
+        }
+    }
+
     /// Queues `change` for the next batch. The queue is bounded by the requests and tasks in progress.
-    pub(super) fn change_allocator(&self, change: impl FnOnce(&mut Allocator) + Send + 'static) {
+    fn change_allocator(&self, change: impl FnOnce(&mut Allocator) + Send + 'static) {
         // It fails only after the end of the term.
         let _ = self.allocator_changes.send(Box::new(change));
     }
 
-    pub(super) async fn run_allocator_changes(
+    pub async fn run_allocator_changes(
         self: Arc<Self>,
         mut receiver: mpsc::UnboundedReceiver<AllocatorChange>,
     ) {
@@ -48,30 +88,38 @@ impl ShardLeader {
     fn apply_allocator_change(self: &Arc<Self>, change: impl FnOnce(&mut Allocator)) {
         let mut allocator = self.allocator.lock();
         allocator.set_inputs(
-            self.cluster.get_map(),
-            self.cluster.get_usage(),
+            self.context.cluster.get_map(),
+            self.context.cluster.get_usage(),
             Instant::now(),
         );
         change(&mut allocator);
         for task in allocator.dispatch_requests() {
             match task {
-                Task::Open(task) => self.spawn_in_term(self.clone().open_segment(task)),
-                Task::Fence(task) => self.spawn_in_term(self.clone().fence_segment(task)),
-                Task::Resume(task) => self.spawn_in_term(self.clone().resume_segment(task)),
-                Task::FinishZones(layout) => self.spawn_in_term(self.clone().finish_zones(layout)),
-                Task::Seal(segments) => self.spawn_in_term(self.clone().seal_segments(segments)),
+                Task::Open(task) => self.context.spawn_in_term(self.clone().open_segment(task)),
+                Task::Fence(task) => self.context.spawn_in_term(self.clone().fence_segment(task)),
+                Task::Resume(task) => self
+                    .context
+                    .spawn_in_term(self.clone().resume_segment(task)),
+                Task::FinishZones(layout) => self
+                    .context
+                    .spawn_in_term(self.clone().finish_zones(layout)),
+                Task::Seal(segments) => self
+                    .context
+                    .spawn_in_term(self.clone().seal_segments(segments)),
             }
         }
     }
 
-    pub(super) fn advance_allocator(self: &Arc<Self>) {
+    pub fn advance_allocator(self: &Arc<Self>) {
         self.apply_allocator_change(|allocator| {
-            self.group.read(|state| allocator.advance_time(state))
+            self.context
+                .group
+                .read(|state| allocator.advance_time(state))
         });
     }
 
-    pub(super) async fn run_allocator(self: Arc<Self>) {
-        let pooled_segments: Vec<_> = self.group.read(|state| {
+    pub async fn run_allocator(self: Arc<Self>) {
+        let pooled_segments: Vec<_> = self.context.group.read(|state| {
             let pooled = state
                 .segments
                 .list_open_segments()
@@ -87,15 +135,16 @@ impl ShardLeader {
         }
     }
 
+    pub fn get_report(&self) -> AllocationReport {
+        self.allocator.lock().get_report()
+    }
+
     /// See [`Allocator::list_idle_segments`].
     pub fn list_idle_segments(&self) -> BTreeSet<SegmentId> {
         self.allocator.lock().list_idle_segments()
     }
 
-    pub(crate) async fn grant_stripe(
-        self: Arc<Self>,
-        request: GrantStripe,
-    ) -> Result<GrantedStripe> {
+    pub async fn grant_stripe(self: Arc<Self>, request: GrantStripe) -> Result<GrantedStripe> {
         let requester = shinglefs_rpc::get_requester();
         self.queue_request(request.session, move |allocator, reply| {
             allocator.request_stripe(request, requester, reply)
@@ -103,14 +152,14 @@ impl ShardLeader {
         .await
     }
 
-    pub(crate) async fn reserve_space(self: Arc<Self>, request: ReserveSpace) -> Result<u8> {
+    pub async fn reserve_space(self: Arc<Self>, request: ReserveSpace) -> Result<u8> {
         self.queue_request(request.session, |allocator, reply| {
             allocator.request_reservation(request, reply)
         })
         .await
     }
 
-    pub(crate) async fn report_grants(self: Arc<Self>, request: ReportGrants) -> Result<()> {
+    pub async fn report_grants(self: Arc<Self>, request: ReportGrants) -> Result<()> {
         self.change_allocator(move |allocator| {
             allocator.record_events(request.stream, request.events)
         });
@@ -123,8 +172,9 @@ impl ShardLeader {
         session: SessionId,
         enqueue: impl FnOnce(&mut Allocator, Reply<T>) + Send + 'static,
     ) -> Result<T> {
-        self.confirm_leadership().await?;
-        self.group
+        self.context.confirm_leadership().await?;
+        self.context
+            .group
             .read(|state| state.sessions.get_mount_id(session))?;
         let (reply, receiver) = oneshot::channel();
         self.change_allocator(move |allocator| enqueue(allocator, reply));
@@ -136,7 +186,7 @@ impl ShardLeader {
 
     async fn open_segment(self: Arc<Self>, task: OpenTask) {
         let result = self.create_segment(&task).await;
-        tracing::debug!(shard = %self.shard, stream = ?task.stream, ?result, "opened a segment");
+        tracing::debug!(shard = %self.context.shard, stream = ?task.stream, ?result, "opened a segment");
         self.change_allocator(move |allocator| allocator.finish_open(task, result));
     }
 
@@ -144,7 +194,7 @@ impl ShardLeader {
         self: &Arc<Self>,
         task: &OpenTask,
     ) -> Result<SegmentLayout, Vec<(DriveId, Error)>> {
-        let (allocation, _pending_guard) = self.issue_allocation();
+        let (allocation, _pending_guard) = self.columns.issue_allocation();
         let OpenTask { stream, epoch, .. } = *task;
         let segment = SegmentId(allocation.0);
         let create_bind = |(column, drives): (u8, &Vec<(DriveId, bool)>)| {
@@ -161,13 +211,13 @@ impl ShardLeader {
             )
         };
         let binds = Vec::from_iter((0..).zip(&task.columns).map(create_bind));
-        let timeout =
-            (task.wait_duration / 4).clamp(self.config.bind_timeout, BACKGROUND_DRIVE_TIMEOUT);
+        let timeout = (task.wait_duration / 4)
+            .clamp(self.context.config.bind_timeout, BACKGROUND_DRIVE_TIMEOUT);
         let calls = binds
             .iter()
-            .map(|(drive, bind)| self.call_drive(*drive, bind, timeout));
+            .map(|(drive, bind)| self.context.call_drive(*drive, bind, timeout));
         let results = join_all(calls).await;
-        let map = self.cluster.get_map();
+        let map = self.context.cluster.get_map();
         if !(results.iter().flatten()).any(|location| map.is_drive_draining(location.drive))
             && let Ok(columns) = results.iter().cloned().collect()
         {
@@ -181,7 +231,7 @@ impl ShardLeader {
                 stream,
                 column_block_count,
             };
-            match self.propose(action).await {
+            match self.context.commit_uncharged(action).await {
                 Ok(Ok(_)) => return Ok(layout),
                 // The segment may still be created, and no allocator of this term would know it.
                 Err(Error::NotLeader { .. }) => {
@@ -194,7 +244,8 @@ impl ShardLeader {
         let mut failures = Vec::new();
         for ((drive, bind), result) in binds.into_iter().zip(results) {
             failures.extend(result.clone().err().map(|error| (drive, error)));
-            self.spawn_in_term(self.clone().release_zone(drive, bind, result));
+            self.context
+                .spawn_in_term(self.columns.clone().release_zone(drive, bind, result));
         }
         Err(failures)
     }
@@ -205,7 +256,12 @@ impl ShardLeader {
                 location,
                 epoch: task.epoch,
             };
-            self.call_drive(request.location.drive, &request, self.config.bind_timeout)
+            self.context
+                .call_drive(
+                    request.location.drive,
+                    &request,
+                    self.context.config.bind_timeout,
+                )
                 .await
         };
         let results = join_all(task.layout.columns.clone().into_iter().map(fence_zone)).await;
@@ -216,7 +272,12 @@ impl ShardLeader {
     async fn finish_zones(self: Arc<Self>, layout: SegmentLayout) -> Vec<Result<()>> {
         let finish_zone = async |location| {
             let request = FinishZone { location };
-            self.call_drive(request.location.drive, &request, self.config.bind_timeout)
+            self.context
+                .call_drive(
+                    request.location.drive,
+                    &request,
+                    self.context.config.bind_timeout,
+                )
                 .await
         };
         join_all(layout.columns.into_iter().map(finish_zone)).await
@@ -224,6 +285,7 @@ impl ShardLeader {
 
     async fn seal_segments(self: Arc<Self>, segments: Vec<SegmentId>) {
         while self
+            .context
             .commit_action(Action::SealSegments(segments.clone()))
             .await
             .is_err()
@@ -232,10 +294,22 @@ impl ShardLeader {
         }
     }
 
-    pub(crate) async fn seal_segment(self: Arc<Self>, request: SealSegment) -> Result<()> {
-        self.commit_action(Action::SealSegments(vec![request.segment]))
+    pub async fn seal_segment(self: Arc<Self>, request: SealSegment) -> Result<()> {
+        self.context
+            .commit_action(Action::SealSegments(vec![request.segment]))
             .await?;
         self.advance_allocator();
         Ok(())
+    }
+
+    async fn resume_segment(self: Arc<Self>, task: ResumeTask) {
+        let result = self.resumer.replace_columns(&task).await;
+        match &result {
+            Ok(layout) => tracing::debug!(segment = %layout.id, "resumed a segment"),
+            Err(error) => {
+                tracing::debug!(segment = %task.layout.id, %error, "cannot resume a segment")
+            }
+        }
+        self.change_allocator(move |allocator| allocator.finish_resume(task, result.ok()));
     }
 }

@@ -1,7 +1,7 @@
 //! Moves the columns of sealed segments, and decides which zones are orphans (I8).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use shinglefs_placement::RackRule;
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth, PlaceColumn};
@@ -12,28 +12,19 @@ use shinglefs_protocol::maintenance::{
 };
 use shinglefs_protocol::segment::{Segment, SegmentLayout, SegmentState};
 use shinglefs_protocol::{
-    AllocationId, DriveId, Error, GroupId, LeaseEpoch, Result, SegmentId, ZoneId,
+    AllocationId, DriveId, Error, GroupId, LeaseEpoch, Request, Result, SegmentId, ZoneId,
 };
 use shinglefs_replication::is_term_superseded;
-use tokio::time::Instant;
 
-use super::zones::BACKGROUND_DRIVE_TIMEOUT;
-use super::{SHARD_CALL_TIMEOUT, ShardLeader, SoftState};
+use super::context::{
+    BACKGROUND_DRIVE_TIMEOUT, LeaderContext, SHARD_CALL_TIMEOUT, SoftGuard, SoftState,
+};
+use super::keyed_mutex::KeyedMutex;
+use super::pending_zones::PendingColumn;
 use crate::state::{Action, ShardState};
 
-/// Counts from the bind or the latest renewal.
-const PENDING_COLUMN_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_PENDING_COLUMN_COUNT: usize = 8192;
 const MAX_BIND_ATTEMPT_COUNT: u32 = 3;
-
-/// A bound zone that a `ReplaceColumn` may still commit.
-pub struct PendingColumn {
-    segment: SegmentId,
-    column: u8,
-    source: ColumnLocation,
-    location: ColumnLocation,
-    deadline: Instant,
-}
 
 /// Whether `drive` is in `map`, on a node that has no column of `layout` other than `column`.
 fn is_node_distinct(map: &ClusterMap, layout: &SegmentLayout, column: u8, drive: DriveId) -> bool {
@@ -87,9 +78,19 @@ fn describe_unsearched_drive(map: &ClusterMap) -> Option<String> {
         .map(|(drive, ..)| drive.to_string())
 }
 
-impl ShardLeader {
-    /// An allocation of an earlier term can no longer be committed, because commands carry their term.
-    /// No leader has term 0, which marks the zones of metadata copies.
+pub struct ColumnService {
+    context: Arc<LeaderContext>,
+    segment_mutex: KeyedMutex<SegmentId>,
+}
+
+impl ColumnService {
+    pub fn new(context: Arc<LeaderContext>) -> Self {
+        Self {
+            segment_mutex: KeyedMutex::default(),
+            context,
+        }
+    }
+
     fn is_orphan_zone(
         &self,
         soft: &SoftState,
@@ -97,23 +98,17 @@ impl ShardLeader {
         segment: SegmentId,
         location: ColumnLocation,
     ) -> bool {
-        let allocation = location.allocation;
-        let last_issued = AllocationId::new(self.shard, self.term, soft.last_allocation_sequence);
-        allocation.shard() == self.shard
-            && segment.shard() == self.shard
-            && allocation.term() > 0
-            && allocation <= last_issued
-            && !soft.pending_allocations.contains(&allocation)
-            && !soft.pending_columns.contains_key(&allocation)
+        segment.shard() == self.context.shard
+            && soft.zones.is_concluded(location.allocation)
             && !(state.segments.get_segment(segment)).is_ok_and(|row| row.is_zone_needed(location))
     }
 
-    pub(crate) async fn find_orphan_zones(
+    pub async fn find_orphan_zones(
         self: Arc<Self>,
         request: FindOrphanZones,
     ) -> Result<Vec<ColumnLocation>> {
-        self.confirm_leadership().await?;
-        let mut orphans: Vec<_> = self.read_settled(|soft, state| {
+        self.context.confirm_leadership().await?;
+        let mut orphans: Vec<_> = self.context.read_settled(|soft, state| {
             let zones = request.zones.iter();
             let orphans = zones.filter(|(segment, location)| {
                 self.is_orphan_zone(soft, state, *segment, *location)
@@ -121,14 +116,14 @@ impl ShardLeader {
             Ok(orphans.map(|(_, location)| *location).collect())
         })?;
         if !orphans.is_empty() {
-            self.group.wait_for_live_voters().await?;
-            let max_pinned = self.get_max_pinned_allocation();
+            self.context.group.wait_for_live_voters().await?;
+            let max_pinned = self.context.get_max_pinned_allocation();
             orphans.retain(|location| Some(location.allocation) > max_pinned);
         }
         Ok(orphans)
     }
 
-    pub(crate) async fn adopt_column(
+    pub async fn adopt_column(
         self: Arc<Self>,
         AdoptColumn {
             reference,
@@ -138,8 +133,8 @@ impl ShardLeader {
         let (segment, column, destination) =
             (reference.segment, reference.column, reference.location);
         let _segment_guard = self.segment_mutex.lock(segment).await;
-        self.confirm_leadership().await?;
-        let row = self.read_settled(|_, state| {
+        self.context.confirm_leadership().await?;
+        let row = self.context.read_settled(|_, state| {
             let has_task = state.segments.zone_tasks().contains_key(&destination);
             Ok(state
                 .segments
@@ -148,7 +143,7 @@ impl ShardLeader {
                 .filter(|_| !has_task)
                 .cloned())
         })?;
-        let map = self.cluster.get_map();
+        let map = self.context.cluster.get_map();
         if let Some(row) = row
             && row.state == SegmentState::Sealed
             && row.committed_block_count == reference.committed_block_count
@@ -160,59 +155,70 @@ impl ShardLeader {
                     index == column && count_blocks(&loss.blocks) > count_blocks(&placeholders)
                 }))
         {
-            self.commit_action(Action::ReplaceColumn {
-                expected_layout: row.layout.clone(),
-                column,
-                destination,
-                loss: row.compute_adopted_loss(column, placeholders, true),
-            })
-            .await?;
+            self.context
+                .commit_action(Action::ReplaceColumn {
+                    expected_layout: row.layout.clone(),
+                    column,
+                    destination,
+                    loss: row.compute_adopted_loss(column, placeholders, true),
+                })
+                .await?;
         }
-        self.read_settled(|_, state| Ok(state.segments.find_column(segment, destination).is_some()))
+        self.context
+            .read_settled(|_, state| Ok(state.segments.find_column(segment, destination).is_some()))
     }
 
-    pub(crate) async fn report_damaged_column(
+    pub async fn report_damaged_column(
         self: Arc<Self>,
         request: ReportDamagedColumn,
     ) -> Result<()> {
-        self.commit_action(Action::MarkDamagedColumn(request)).await
+        self.context
+            .commit_action(Action::MarkDamagedColumn(request))
+            .await
     }
 
-    pub(crate) async fn mark_extents_lost(self: Arc<Self>, request: MarkExtentsLost) -> Result<()> {
+    pub async fn mark_extents_lost(self: Arc<Self>, request: MarkExtentsLost) -> Result<()> {
         // The map records a restore only after the election.
         if (request.extents.iter()).any(|(_, extent)| {
-            is_term_superseded(AllocationId(extent.stripe.segment.0).term(), self.term)
-        }) && let Some(drive) = describe_unsearched_drive(&self.cluster.get_map())
+            is_term_superseded(
+                AllocationId(extent.stripe.segment.0).term(),
+                self.context.term,
+            )
+        }) && let Some(drive) = describe_unsearched_drive(&self.context.cluster.get_map())
         {
             let reason = format!(
                 "{drive} may hold columns that moved before the restore of {}",
-                self.shard
+                self.context.shard
             );
             return Err(Error::InvalidRequest { reason });
         }
-        self.commit_action(Action::MarkExtentsLost(request)).await
+        self.context
+            .commit_action(Action::MarkExtentsLost(request))
+            .await
     }
 
-    pub(crate) async fn record_lost_blocks(
-        self: Arc<Self>,
-        request: RecordLostBlocks,
-    ) -> Result<()> {
-        self.confirm_leadership().await?;
+    pub async fn record_lost_blocks(self: Arc<Self>, request: RecordLostBlocks) -> Result<()> {
+        self.context.confirm_leadership().await?;
         match self
+            .context
             .group
             .read(|state| state.segments.compute_merged_loss(&request))
         {
-            Some(_) => self.commit_action(Action::RecordLostBlocks(request)).await,
+            Some(_) => {
+                self.context
+                    .commit_action(Action::RecordLostBlocks(request))
+                    .await
+            }
             None => Ok(()),
         }
     }
 
-    pub(crate) async fn list_absent_zones(
+    pub async fn list_absent_zones(
         self: Arc<Self>,
         request: ListAbsentZones,
     ) -> Result<Vec<ZoneId>> {
-        self.confirm_leadership().await?;
-        let segments = self.get_segments();
+        self.context.confirm_leadership().await?;
+        let segments = self.context.get_segments();
         let locations = segments.values().flat_map(|row| row.list_absent_zones());
         Ok(locations
             .filter(|(_, location)| location.drive == request.drive)
@@ -220,7 +226,7 @@ impl ShardLeader {
             .collect())
     }
 
-    pub(crate) async fn allocate_column(
+    pub async fn allocate_column(
         self: Arc<Self>,
         request: AllocateColumn,
     ) -> Result<ColumnLocation> {
@@ -229,8 +235,9 @@ impl ShardLeader {
             column,
             drive: required_drive,
         } = request;
-        self.confirm_leadership().await?;
+        self.context.confirm_leadership().await?;
         let row = self
+            .context
             .group
             .read(|state| state.segments.get_segment(segment).cloned())?;
         if row.state != SegmentState::Sealed || usize::from(column) >= row.layout.columns.len() {
@@ -241,28 +248,32 @@ impl ShardLeader {
     }
 
     /// Binds a zone that is pending until [`Self::replace_column`].
-    pub(super) async fn bind_column(
+    pub async fn bind_column(
         self: &Arc<Self>,
         row: &Segment,
         column: u8,
         required_drive: Option<DriveId>,
     ) -> Result<ColumnLocation> {
         let segment = row.layout.id;
-        if self.soft_state.lock().pending_columns.len() >= MAX_PENDING_COLUMN_COUNT {
+        if self.context.soft_state.lock().zones.count_columns() >= MAX_PENDING_COLUMN_COUNT {
             let reason = format!(
                 "{} has {MAX_PENDING_COLUMN_COUNT} pending columns",
-                self.shard
+                self.context.shard
             );
             return Err(Error::NoWritableSegment { reason });
         }
         let (mut reason, mut excluded_drives) = (String::new(), Vec::new());
         for attempt_index in 0..MAX_BIND_ATTEMPT_COUNT {
-            let placement =
-                create_placement_request(&self.cluster.get_map(), row, column, &excluded_drives);
+            let placement = create_placement_request(
+                &self.context.cluster.get_map(),
+                row,
+                column,
+                &excluded_drives,
+            );
             let drive = match required_drive {
                 Some(drive) => drive,
                 None => {
-                    (self.cluster)
+                    (self.context.cluster)
                         .call_group_with_timeout(
                             GroupId::ClusterMap,
                             &placement,
@@ -283,39 +294,40 @@ impl ShardLeader {
                 is_outer_zone_preferred: false,
             };
             match self
+                .context
                 .call_drive(
                     drive,
                     &bind,
-                    self.config.bind_timeout * (1 << attempt_index),
+                    self.context.config.bind_timeout * (1 << attempt_index),
                 )
                 .await
             {
                 Ok(location) => {
-                    let deadline = Instant::now() + PENDING_COLUMN_TIMEOUT;
                     let pending = PendingColumn {
                         segment,
                         column,
                         source: row.layout.columns[usize::from(column)],
                         location,
-                        deadline,
                     };
-                    self.soft_state
+                    self.context
+                        .soft_state
                         .lock()
-                        .pending_columns
-                        .insert(allocation, pending);
+                        .zones
+                        .insert_column(allocation, pending);
                     return Ok(location);
                 }
                 Err(error) => {
                     reason = error.to_string();
                     excluded_drives.push(drive);
-                    self.spawn_in_term(self.clone().release_zone(drive, bind, Err(error)));
+                    self.context
+                        .spawn_in_term(self.clone().release_zone(drive, bind, Err(error)));
                 }
             }
         }
         Err(Error::NoWritableSegment { reason })
     }
 
-    pub(crate) async fn replace_column(self: Arc<Self>, request: ReplaceColumn) -> Result<bool> {
+    pub async fn replace_column(self: Arc<Self>, request: ReplaceColumn) -> Result<bool> {
         let ReplaceColumn {
             segment,
             column,
@@ -324,43 +336,34 @@ impl ShardLeader {
             loss,
         } = request;
         let _segment_guard = self.segment_mutex.lock(segment).await;
-        self.confirm_leadership().await?;
+        self.context.confirm_leadership().await?;
         let allocation = destination.allocation;
-        let (row, is_pending) = self.read_settled(|soft, state| {
-            let is_pending = soft
-                .pending_columns
-                .get(&allocation)
-                .is_some_and(|pending| {
-                    (pending.segment, pending.column, pending.location)
-                        == (segment, column, destination)
-                });
-            // From here on no timeout can end the pending state.
-            if is_pending {
-                soft.pending_columns.remove(&allocation);
-                soft.pending_allocations.insert(allocation);
-            }
+        let (row, is_pending) = self.context.read_settled(|soft, state| {
+            let is_pending = soft.zones.claim_column(segment, column, destination);
             Ok((
                 state.segments.get_segment(segment).ok().cloned(),
                 is_pending,
             ))
         })?;
         if is_pending {
-            let _pending_guard =
-                self.create_guard(move |soft| _ = soft.pending_allocations.remove(&allocation));
+            let _pending_guard = self
+                .context
+                .create_guard(move |soft| soft.zones.release_allocation(allocation));
             if let Some(row) = row
                 && row.layout.columns.get(usize::from(column)) == Some(&source)
                 && self.is_destination_permitted(&row, column, destination.drive)
             {
-                self.commit_action(Action::ReplaceColumn {
-                    expected_layout: row.layout.clone(),
-                    column,
-                    destination,
-                    loss,
-                })
-                .await?;
+                self.context
+                    .commit_action(Action::ReplaceColumn {
+                        expected_layout: row.layout.clone(),
+                        column,
+                        destination,
+                        loss,
+                    })
+                    .await?;
             }
         }
-        self.read_settled(|soft, state| {
+        self.context.read_settled(|soft, state| {
             // Any other destination may belong to another segment, so it is left to reconciliation.
             if is_pending && self.is_orphan_zone(soft, state, segment, destination) {
                 self.start_reset(destination);
@@ -371,7 +374,7 @@ impl ShardLeader {
 
     /// The map and the other columns may have changed since `drive` was chosen.
     fn is_destination_permitted(&self, row: &Segment, column: u8, drive: DriveId) -> bool {
-        let map = self.cluster.get_map();
+        let map = self.context.cluster.get_map();
         is_node_distinct(&map, &row.layout, column, drive)
             && !map.is_drive_draining(drive)
             && (may_exceed_rack_limit(&map, row, column)
@@ -380,21 +383,19 @@ impl ShardLeader {
 
     /// Keeps a zone pending whose rebuild is still running.
     pub fn renew_pending_column(&self, location: ColumnLocation) {
-        if let Some(pending) = self
+        self.context
             .soft_state
             .lock()
-            .pending_columns
-            .get_mut(&location.allocation)
-        {
-            pending.deadline = Instant::now() + PENDING_COLUMN_TIMEOUT;
-        }
+            .zones
+            .renew_column(location.allocation);
     }
 
     /// Resets an orphan zone in the background. Reconciliation covers a failure.
     fn start_reset(self: &Arc<Self>, location: ColumnLocation) {
-        let leader = self.clone();
-        self.spawn_in_term(async move {
-            leader
+        let service = self.clone();
+        self.context.spawn_in_term(async move {
+            service
+                .context
                 .call_drive(
                     location.drive,
                     &ResetZone { location },
@@ -406,16 +407,63 @@ impl ShardLeader {
 
     /// Releases the zones that are overdue, or whose source column was replaced or freed. A repeated
     /// `AllocateColumn` leaves such a zone, which holds an open-zone slot and the repair reserve.
-    pub(super) fn expire_pending_columns(self: &Arc<Self>) {
-        let now = Instant::now();
-        self.soft_state.lock().pending_columns.retain(|_, pending| {
-            let find_source =
-                |state: &ShardState| state.segments.find_column(pending.segment, pending.source);
-            let is_kept = pending.deadline > now && self.group.read(find_source).is_some();
-            if !is_kept {
-                self.start_reset(pending.location);
+    pub fn expire_pending_columns(self: &Arc<Self>) {
+        let has_source = |pending: &PendingColumn| {
+            self.context.group.read(|state| {
+                state
+                    .segments
+                    .find_column(pending.segment, pending.source)
+                    .is_some()
+            })
+        };
+        let expired = self
+            .context
+            .soft_state
+            .lock()
+            .zones
+            .remove_expired_columns(has_source);
+        for location in expired {
+            self.start_reset(location);
+        }
+    }
+
+    /// Lists the allocations whose bind or commit is in progress.
+    pub fn list_pending_allocations(&self) -> BTreeSet<AllocationId> {
+        self.context.soft_state.lock().zones.allocations().clone()
+    }
+
+    /// Returns a new allocation id, which is pending while the guard exists.
+    pub fn issue_allocation(self: &Arc<Self>) -> (AllocationId, SoftGuard) {
+        let allocation = self.context.soft_state.lock().zones.issue_allocation();
+        (
+            allocation,
+            self.context
+                .create_guard(move |soft| soft.zones.release_allocation(allocation)),
+        )
+    }
+
+    /// Resets the zone of a bind that will never be committed. Reconciliation covers a failure.
+    pub async fn release_zone(
+        self: Arc<Self>,
+        drive: DriveId,
+        bind: impl Request<Response = ColumnLocation>,
+        result: Result<ColumnLocation>,
+    ) -> Result<()> {
+        let location = match result {
+            // The bind may have been executed. Repeating it returns the same zone.
+            Err(Error::Timeout { .. }) => {
+                self.context
+                    .call_drive(drive, &bind, BACKGROUND_DRIVE_TIMEOUT)
+                    .await?
             }
-            is_kept
-        });
+            result => result?,
+        };
+        self.context
+            .call_drive(
+                location.drive,
+                &ResetZone { location },
+                BACKGROUND_DRIVE_TIMEOUT,
+            )
+            .await
     }
 }

@@ -12,13 +12,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use shinglefs_protocol::file::{ExpectedEntry, RESERVED_INODE_COUNT, ReserveInodes};
+use parking_lot::Mutex;
+use shinglefs_protocol::file::{
+    Attributes, Conditional, CreateInode, CreateLeasedFile, CreatedEntry, CreatedFile,
+    ExpectedEntry, FileKind, RESERVED_INODE_COUNT, RenameEntry, ReserveInodes,
+};
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId, TreeId};
 use tokio::time::Instant;
 
-use super::keyed_mutex::KeyedGuard;
-use super::{ShardLeader, SoftGuard};
+use super::context::{LeaderContext, SoftGuard};
+use super::credits::CreditService;
+use super::garbage::GarbageCollector;
+use super::inode_placement::InodePlacer;
+use super::keyed_mutex::{KeyedGuard, KeyedMutex};
+use super::mutations::MutationService;
+use super::quotas::QuotaService;
 use crate::state::{
     Action, Applied, Change, NamespaceChange, Operation, Participant, Plan, Refusal, RequestResult,
     ShardState,
@@ -86,16 +95,47 @@ struct OpenTransaction {
 
 /// What a mount contributes to a file that it creates and opens.
 #[derive(Default)]
-pub(crate) struct Creator {
+pub struct Creator {
     /// The one on the file's shard becomes its first lease holder.
     pub writer_sessions: Vec<SessionId>,
     pub reserved_inode: Option<InodeId>,
 }
 
-impl ShardLeader {
-    pub(crate) async fn reserve_inodes(self: Arc<Self>, _: ReserveInodes) -> Result<InodeId> {
+pub struct Coordinator {
+    context: Arc<LeaderContext>,
+    credits: Arc<CreditService>,
+    quotas: Arc<QuotaService>,
+    mutations: Arc<MutationService>,
+    garbage: Arc<GarbageCollector>,
+    /// Makes transactions on one name queue here instead of aborting each other.
+    name_mutex: KeyedMutex<(InodeId, Bytes)>,
+    /// Nothing else is locked while this is.
+    inode_placer: Mutex<InodePlacer>,
+}
+
+impl Coordinator {
+    pub fn new(
+        context: Arc<LeaderContext>,
+        credits: Arc<CreditService>,
+        quotas: Arc<QuotaService>,
+        mutations: Arc<MutationService>,
+        garbage: Arc<GarbageCollector>,
+    ) -> Self {
+        Self {
+            name_mutex: KeyedMutex::default(),
+            inode_placer: Mutex::new(InodePlacer::new(context.config.shard_memory_cap_bytes)),
+            context,
+            credits,
+            quotas,
+            mutations,
+            garbage,
+        }
+    }
+
+    pub async fn reserve_inodes(self: Arc<Self>, _: ReserveInodes) -> Result<InodeId> {
         match self
-            .propose(Action::ReserveInodes(RESERVED_INODE_COUNT))
+            .context
+            .commit_uncharged(Action::ReserveInodes(RESERVED_INODE_COUNT))
             .await?
         {
             Ok(Applied::InodesReserved(first_inode)) => Ok(first_inode),
@@ -103,7 +143,7 @@ impl ShardLeader {
         }
     }
 
-    pub(crate) async fn change_namespace(
+    pub async fn change_namespace(
         self: Arc<Self>,
         id: RequestId,
         mut operation: Operation,
@@ -112,8 +152,8 @@ impl ShardLeader {
     ) -> Result<RequestResult> {
         let mut is_placed_below_cap = false;
         if let Operation::Create(request) = &mut operation {
-            is_placed_below_cap = self.is_below_cap();
-            let shard_count = || self.cluster.get_map().shards.len();
+            is_placed_below_cap = self.context.capacity.is_below_cap();
+            let shard_count = || self.context.cluster.get_map().shards.len();
             request.inode_shard = (request.inode_shard)
                 .filter(|shard| usize::from(shard.0) < shard_count())
                 .or_else(|| self.choose_inode_shard(request, &[], is_placed_below_cap));
@@ -127,17 +167,17 @@ impl ShardLeader {
         loop {
             let start_time = Instant::now();
             let inode_shard = match &operation {
-                Operation::Create(request) => request.inode_shard.unwrap_or(self.shard),
-                _ => self.shard,
+                Operation::Create(request) => request.inode_shard.unwrap_or(self.context.shard),
+                _ => self.context.shard,
             };
-            if creator.reserved_inode.is_some() && inode_shard != self.shard {
+            if creator.reserved_inode.is_some() && inode_shard != self.context.shard {
                 let error = FileError::PreconditionFailed.into();
-                return self.clone().record_failure(id, error).await;
+                return self.mutations.clone().record_failure(id, error).await;
             }
             let change = Box::new(NamespaceChange {
                 operation: operation.clone(),
-                creation_time: self.environment.get_wall_time().into(),
-                hash_seed: self.environment.generate_u64(),
+                creation_time: self.context.environment.get_wall_time().into(),
+                hash_seed: self.context.environment.generate_u64(),
                 observed_entries: None,
                 expired_leases: Vec::new(),
                 transaction: TransactionId::default(),
@@ -152,7 +192,7 @@ impl ShardLeader {
             });
             let mut outcome = self.try_operation(id, change, &mut name_guard).await;
             if outcome == Err(FileError::CrossesQuotaTrees.into()) {
-                let confirmation = self.confirm_trees(&operation, last_scanned_tree);
+                let confirmation = self.quotas.confirm_trees(&operation, last_scanned_tree);
                 outcome = Box::pin(confirmation).await.map(|tree| {
                     last_scanned_tree = tree;
                     None
@@ -165,9 +205,9 @@ impl ShardLeader {
                     if retry_delay > MIN_RETRY_DELAY * 2 {
                         delay += start_time.elapsed().min(MAX_ATTEMPT_BACKOFF);
                     }
-                    tokio::time::sleep(self.environment.add_jitter(delay)).await;
+                    tokio::time::sleep(self.context.environment.add_jitter(delay)).await;
                     retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
-                    if !is_placed_below_cap || self.is_below_cap() {
+                    if !is_placed_below_cap || self.context.capacity.is_below_cap() {
                         continue;
                     }
                 }
@@ -183,12 +223,12 @@ impl ShardLeader {
                         refusing_shards.push(shard);
                         transient_error = transient_error.or(error.is_transient().then_some(error));
                     } else {
-                        return self.clone().record_failure(id, error).await;
+                        return self.mutations.clone().record_failure(id, error).await;
                     }
                 }
             }
             if let Operation::Create(request) = &mut operation {
-                is_placed_below_cap = self.is_below_cap();
+                is_placed_below_cap = self.context.capacity.is_below_cap();
                 request.inode_shard =
                     self.choose_inode_shard(request, &refusing_shards, is_placed_below_cap);
                 // `NoSpace` would be wrong, because the unreachable shard may have space.
@@ -210,9 +250,11 @@ impl ShardLeader {
         name_guard: &mut Option<KeyedGuard<'a, (InodeId, Bytes)>>,
     ) -> Result<Option<RequestResult>> {
         let (plan, mount_id) = loop {
-            let planned = self.wait_until(&self.intent_finished, |state| {
-                plan_request(state, id, &change)
-            });
+            let planned = self
+                .context
+                .wait_until(&self.context.intent_finished, |state| {
+                    plan_request(state, id, &change)
+                });
             match planned.await {
                 Planned::Ready(plan, mount_id)
                     if plan.prepared_steps.is_empty() || name_guard.is_some() =>
@@ -226,7 +268,10 @@ impl ShardLeader {
                 // The state machine finds the same result, or else refuses the change as outdated.
                 Planned::Failed(_) | Planned::Concluded => {
                     *name_guard = None;
-                    return self.try_change(id, Change::Namespace(change)).await;
+                    return self
+                        .mutations
+                        .try_change(id, Change::Namespace(change))
+                        .await;
                 }
                 _ if name_guard.is_none() => {
                     *name_guard =
@@ -239,7 +284,10 @@ impl ShardLeader {
         };
         change.expired_leases.clone_from(&plan.lease_keys);
         if plan.prepared_steps.is_empty() {
-            return self.try_change(id, Change::Namespace(change)).await;
+            return self
+                .mutations
+                .try_change(id, Change::Namespace(change))
+                .await;
         }
 
         let transaction = self.begin_transaction(&plan.prepared_steps);
@@ -249,7 +297,10 @@ impl ShardLeader {
             Ok(Some(participants)) => {
                 tracing::trace!(transaction = ?transaction.id, "transaction prepared");
                 change.participants = participants;
-                let result = self.try_change(id, Change::Namespace(change)).await;
+                let result = self
+                    .mutations
+                    .try_change(id, Change::Namespace(change))
+                    .await;
                 tracing::trace!(transaction = ?transaction.id, "transaction decided");
                 result
             }
@@ -267,23 +318,24 @@ impl ShardLeader {
             }
             result => result.map(|_| None),
         };
-        self.spawn_in_term(self.end_transaction(transaction));
+        self.context
+            .spawn_in_term(self.end_transaction(transaction));
         result
     }
 
     fn begin_transaction(self: &Arc<Self>, steps: &StepsByShard) -> OpenTransaction {
-        let mut soft = self.soft_state.lock();
-        soft.last_transaction_sequence += 1;
-        let id = TransactionId {
-            coordinator: self.shard,
-            term: self.term,
-            sequence: soft.last_transaction_sequence,
-        };
-        soft.undecided_transactions.insert(id);
+        let id = self
+            .context
+            .soft_state
+            .lock()
+            .transactions
+            .begin_transaction();
         OpenTransaction {
             id,
             shards: steps.keys().copied().collect(),
-            guard: self.create_guard(move |soft| _ = soft.undecided_transactions.remove(&id)),
+            guard: self
+                .context
+                .create_guard(move |soft| soft.transactions.end_transaction(id)),
         }
     }
 
@@ -313,7 +365,8 @@ impl ShardLeader {
             Ok(Some(_)) => self.fail_if_plan_is_current(change, &plan, error).await,
             result => result.map(|_| None),
         };
-        self.spawn_in_term(self.end_transaction(transaction));
+        self.context
+            .spawn_in_term(self.end_transaction(transaction));
         result
     }
 
@@ -327,8 +380,13 @@ impl ShardLeader {
         plan: &Result<Plan, Refusal>,
         error: Error,
     ) -> Result<Option<RequestResult>> {
-        self.confirm_leadership().await?;
-        if self.group.read(|state| state.plan_operation(change)) == *plan {
+        self.context.confirm_leadership().await?;
+        if self
+            .context
+            .group
+            .read(|state| state.plan_operation(change))
+            == *plan
+        {
             return Err(error);
         }
         Ok(None)
@@ -340,6 +398,7 @@ impl ShardLeader {
             return Ok(false);
         };
         let source = self
+            .context
             .group
             .read(|state| state.read_entry(request.source_parent, &request.source_name));
         let Ok(Some(source)) = source else {
@@ -349,7 +408,7 @@ impl ShardLeader {
             parent: request.target_parent,
             name: request.target_name.clone(),
         };
-        change.observed_entries = Some((source, self.call_shard(&read).await?));
+        change.observed_entries = Some((source, self.context.call_shard(&read).await?));
         Ok(true)
     }
 
@@ -367,7 +426,7 @@ impl ShardLeader {
                 mount_id,
                 steps: steps.clone(),
             };
-            let vote = self.call_shard(&request).await?;
+            let vote = self.context.call_shard(&request).await?;
             Ok(vote.map(|vote| Participant {
                 shard,
                 steps: request.steps,
@@ -415,7 +474,7 @@ impl ShardLeader {
                 directory: ancestor,
                 stop_at: directory,
             };
-            ancestor = self.call_shard(&request).await?;
+            ancestor = self.context.call_shard(&request).await?;
         }
         Ok(())
     }
@@ -423,16 +482,17 @@ impl ShardLeader {
     /// Tells `shards` the outcome of a transaction that is no longer undecided.
     ///
     /// If that fails, a participant asks for the decision, or the background task repeats this.
-    pub(super) async fn notify_participants(
+    pub async fn notify_participants(
         self: Arc<Self>,
         transaction: TransactionId,
         shards: Vec<ShardId>,
     ) -> Result<()> {
         let notifications = shards.into_iter().map(|shard| {
-            let leader = &self;
+            let service = &self;
             async move {
-                let committed_sequence = leader.read_decision(transaction, shard)?;
-                leader
+                let committed_sequence = service.read_decision(transaction, shard)?;
+                service
+                    .context
                     .call_shard(&FinishTransaction {
                         shard,
                         transaction,
@@ -448,19 +508,18 @@ impl ShardLeader {
             .collect::<Result<Vec<_>>>()?;
         if commits.contains(&true) {
             tracing::trace!(?transaction, "transaction finished");
-            self.soft_state.lock().finished_decisions.push(transaction);
+            self.garbage.add_decision(transaction);
         }
         Ok(())
     }
 
-    /// All entries of earlier terms are applied, so only this term's transactions can be undecided.
     fn read_decision(
         &self,
         transaction: TransactionId,
         participant: ShardId,
     ) -> Result<Option<u64>> {
-        self.read_settled(|soft, state| {
-            if transaction.term > self.term || soft.undecided_transactions.contains(&transaction) {
+        self.context.read_settled(|soft, state| {
+            if soft.transactions.is_undecided(transaction) {
                 return Err(Error::Unavailable {
                     reason: format!("{transaction:?} is undecided"),
                 });
@@ -469,9 +528,82 @@ impl ShardLeader {
         })
     }
 
-    pub(crate) async fn get_decision(self: Arc<Self>, request: GetDecision) -> Result<Option<u64>> {
-        self.confirm_leadership().await?;
+    pub async fn get_decision(self: Arc<Self>, request: GetDecision) -> Result<Option<u64>> {
+        self.context.confirm_leadership().await?;
         self.read_decision(request.transaction, request.participant)
+    }
+
+    pub async fn rename_entry(
+        self: Arc<Self>,
+        id: RequestId,
+        rename: Conditional<RenameEntry>,
+    ) -> Result<Attributes> {
+        let (operation, entries) = (Operation::Rename(rename.request), rename.expected_entries);
+        let execution = self
+            .clone()
+            .change_namespace(id, operation, entries, Creator::default());
+        self.mutations.execute_mutation(id, execution).await
+    }
+
+    pub async fn create_leased_file(
+        self: Arc<Self>,
+        id: RequestId,
+        mutation: CreateLeasedFile,
+    ) -> Result<CreatedFile> {
+        let execution = self.clone().change_namespace(
+            id,
+            Operation::Create(mutation.request),
+            Vec::new(),
+            Creator {
+                writer_sessions: mutation.writer_sessions,
+                reserved_inode: mutation.reserved_inode,
+            },
+        );
+        let entry: CreatedEntry = self.mutations.execute_mutation(id, execution).await?;
+        let credit = self.credits.grant_creation_credit(
+            id.session,
+            entry.attributes.inode,
+            mutation.balance,
+        );
+        Ok(CreatedFile { entry, credit })
+    }
+
+    /// Returns `None` for this shard. `refusing_shards` have failed to create the inode.
+    fn choose_inode_shard(
+        &self,
+        request: &CreateInode,
+        refusing_shards: &[ShardId],
+        is_below_cap: bool,
+    ) -> Option<ShardId> {
+        let is_directory = request.kind == FileKind::Directory;
+        let may_leave = match is_below_cap {
+            false => self.context.capacity.has_headroom(request.parent),
+            true => {
+                refusing_shards.is_empty()
+                    && (is_directory || self.context.capacity.is_large_directory(request.parent))
+            }
+        };
+        if !may_leave {
+            return None;
+        }
+        let (usage, own_report) = (
+            self.context.cluster.get_usage(),
+            self.context.capacity.get_load_report(),
+        );
+        let mut placer = self.inode_placer.lock();
+        let loads = Vec::from_iter(self.context.cluster.get_map().list_shards().map(|shard| {
+            let report = match shard == self.context.shard {
+                true => Some(&own_report),
+                false => usage.shards.get(usize::from(shard.0)),
+            };
+            let mut load =
+                report.map_or_else(Default::default, |report| placer.compute_load(report));
+            load.is_full |= refusing_shards.contains(&shard);
+            load
+        }));
+        let random_value = self.context.environment.generate_u64();
+        Some(placer.choose_shard(request.parent, is_directory, loads, random_value))
+            .filter(|shard| *shard != self.context.shard)
     }
 }
 

@@ -14,23 +14,33 @@ use shinglefs_protocol::maintenance::{DriveDependency, FindDependentSegment};
 use shinglefs_protocol::segment::{Extent, Segment};
 use shinglefs_protocol::{DriveId, Error, InodeId, PARITY_COLUMN_COUNT, Result, SegmentId};
 
-use super::ShardLeader;
-use super::zones::BACKGROUND_DRIVE_TIMEOUT;
+use super::context::{BACKGROUND_DRIVE_TIMEOUT, LeaderContext};
 use crate::state::ShardState;
 
 /// Of a zone with more lost blocks, this many evenly spaced ones are read.
 const MAX_PROBED_BLOCK_COUNT: usize = 64;
 
-impl ShardLeader {
-    pub(crate) async fn find_dependent_segment(
+pub struct DrainService {
+    context: Arc<LeaderContext>,
+}
+
+impl DrainService {
+    pub fn new(context: Arc<LeaderContext>) -> Self {
+        Self { context }
+    }
+
+    pub async fn find_dependent_segment(
         self: Arc<Self>,
         FindDependentSegment { drive, .. }: FindDependentSegment,
     ) -> Result<Option<DriveDependency>> {
-        self.confirm_leadership().await?;
-        let (map, state) = (self.cluster.get_map(), self.group.read(ShardState::clone));
+        self.context.confirm_leadership().await?;
+        let (map, state) = (
+            self.context.cluster.get_map(),
+            self.context.group.read(ShardState::clone),
+        );
         let dependency = find_recorded_dependency(
             &state,
-            &DrainRule::new(&map, &self.cluster.get_usage()),
+            &DrainRule::new(&map, &self.context.cluster.get_usage()),
             drive,
         );
         if dependency.is_some() || !map.get_drive_health(drive).is_readable() {
@@ -61,7 +71,9 @@ impl ShardLeader {
                     }));
                 }
                 // The zone of a column that has moved during the reads may have been reset.
-                if (self.get_segments().get(&id)).is_some_and(|row| row.layout != segment.layout) {
+                if (self.context.get_segments().get(&id))
+                    .is_some_and(|row| row.layout != segment.layout)
+                {
                     return Ok(Some(DriveDependency::PendingMove(id)));
                 }
             }
@@ -130,7 +142,7 @@ impl ShardLeader {
         zone: ColumnLocation,
         block: u32,
     ) -> bool {
-        let map = self.cluster.get_map();
+        let map = self.context.cluster.get_map();
         if !map.get_drive_health(zone.drive).is_readable() {
             return map.drives.contains_key(&zone.drive);
         }
@@ -146,8 +158,12 @@ impl ShardLeader {
             column,
             block,
         };
-        let read =
-            (self.cluster).call_drive(zone.drive, &request, Vec::new(), BACKGROUND_DRIVE_TIMEOUT);
+        let read = (self.context.cluster).call_drive(
+            zone.drive,
+            &request,
+            Vec::new(),
+            BACKGROUND_DRIVE_TIMEOUT,
+        );
         match read.await {
             Ok((_, bytes)) => verify_block(address, segment.layout.data_column_count(), &bytes),
             Err(error) => !matches!(

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shinglefs_protocol::file::{
-    Attributes, CreateLeasedFile, CreatedEntry, CreatedFile, DirectoryPage, FileKind,
-    GetAttributes, ListDirectory, LookUp, LookUpResponse, ReadDirectory,
+    Attributes, DirectoryPage, FileKind, GetAttributes, ListDirectory, LookUp, LookUpResponse,
+    ReadDirectory,
 };
 use shinglefs_protocol::lease::{
     CacheKey, LeaseHolder, Leased, POLL_HOLD_TIME, Recalls, WaitForRecalls,
@@ -13,14 +13,13 @@ use shinglefs_protocol::lease::{
 use shinglefs_protocol::lookups::{Location, LookupResults, MAX_LOOKUP_COUNT};
 use shinglefs_protocol::range_lease::{EventBatch, LONG_POLL_HOLD_TIME};
 use shinglefs_protocol::seal::SealEpoch;
-use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{InodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::coordinator::Creator;
+use super::context::{LeaderContext, SoftState};
 use super::leases::Grant;
-use super::{ShardLeader, SoftState};
-use crate::state::{Operation, ReadScope, ShardState, is_directory};
+use super::range_leases::RangeLeases;
+use crate::state::{ReadScope, ShardState, is_directory};
 
 /// The largest file that a lookup also opens.
 const MAX_OPENED_FILE_BYTES: u64 = 1 << 20;
@@ -75,7 +74,19 @@ fn resolve_name(
     ))
 }
 
-impl ShardLeader {
+pub struct LeasedReadService {
+    context: Arc<LeaderContext>,
+    range_leases: Arc<RangeLeases>,
+}
+
+impl LeasedReadService {
+    pub fn new(context: Arc<LeaderContext>, range_leases: Arc<RangeLeases>) -> Self {
+        Self {
+            context,
+            range_leases,
+        }
+    }
+
     /// If `is_sealed` accepts the value, one lease for all sealed inodes replaces the grants of `read`.
     fn read_and_grant<T>(
         &self,
@@ -89,24 +100,23 @@ impl ShardLeader {
             if !is_sealed(state, &value) {
                 return Ok((value, grants));
             }
-            let (term, change_count) = (self.term, state.inodes.seals.seal_change_count());
+            let (term, change_count) = (self.context.term, state.inodes.seals.seal_change_count());
             seal_epoch = Some(SealEpoch { term, change_count });
             let (key, is_directory) = (CacheKey::SEALS, true);
             Ok((value, vec![Grant { key, is_directory }]))
         };
-        let reply = (self.leases).read_and_grant(holder, || self.read_settled(read))?;
+        let reply =
+            (self.context.leases).read_and_grant(holder, || self.context.read_settled(read))?;
         Ok(Leased {
             seal_epoch,
             ..reply
         })
     }
 
-    pub(crate) async fn look_up(
-        self: Arc<Self>,
-        request: LookUp,
-    ) -> Result<Leased<LookUpResponse>> {
+    pub async fn look_up(self: Arc<Self>, request: LookUp) -> Result<Leased<LookUpResponse>> {
         let (parent, name) = (request.parent, &request.name);
-        self.synchronize_scope(ReadScope::Entry(parent, name))
+        self.context
+            .synchronize_scope(ReadScope::Entry(parent, name))
             .await?;
         let is_sealed = |state: &ShardState, response: &LookUpResponse| {
             state.inodes.seals.is_sealed(parent)
@@ -128,11 +138,12 @@ impl ShardLeader {
         })
     }
 
-    pub(crate) async fn get_attributes(
+    pub async fn get_attributes(
         self: Arc<Self>,
         GetAttributes { holder, inode }: GetAttributes,
     ) -> Result<Leased<Attributes>> {
-        self.synchronize_scope(ReadScope::InodeAndEntries(inode))
+        self.context
+            .synchronize_scope(ReadScope::InodeAndEntries(inode))
             .await?;
         let is_sealed = |_: &ShardState, attributes: &Attributes| attributes.is_sealed();
         self.read_and_grant(holder, is_sealed, |_, state| {
@@ -147,12 +158,12 @@ impl ShardLeader {
         })
     }
 
-    pub(crate) async fn list_directory(
+    pub async fn list_directory(
         self: Arc<Self>,
         ListDirectory { holder, directory }: ListDirectory,
     ) -> Result<Leased<DirectoryPage>> {
         let scope = ReadScope::InodeAndEntries(directory);
-        self.synchronize_scope(scope).await?;
+        self.context.synchronize_scope(scope).await?;
         let is_sealed =
             |state: &ShardState, _: &DirectoryPage| state.inodes.seals.is_sealed(directory);
         self.read_and_grant(holder, is_sealed, |_, state| {
@@ -173,14 +184,19 @@ impl ShardLeader {
 
     /// Call it after the mutation of a request from `arrival_time` has committed, which shows that no later
     /// term had begun at that time.
-    pub(crate) async fn look_up_after_mutation(
+    pub async fn look_up_after_mutation(
         &self,
         holder: LeaseHolder,
         locations: &[Location],
         arrival_time: Instant,
     ) -> Option<LookupResults> {
         let mut delay = arrival_time.elapsed();
-        let confirm_leadership = || timeout(MAX_RENEWAL_DELAY, Box::pin(self.confirm_leadership()));
+        let confirm_leadership = || {
+            timeout(
+                MAX_RENEWAL_DELAY,
+                Box::pin(self.context.confirm_leadership()),
+            )
+        };
         if delay < MAX_RENEWAL_DELAY || confirm_leadership().await != Ok(Ok(())) {
             delay = Duration::ZERO;
         }
@@ -190,33 +206,13 @@ impl ShardLeader {
                 resolve_name(state, *parent, name).ok()
             })))
         };
-        let entries = (self.leases)
-            .read_and_grant_each(holder, || self.read_settled(resolve_names))
+        let entries = (self.context.leases)
+            .read_and_grant_each(holder, || self.context.read_settled(resolve_names))
             .ok()?;
         Some(LookupResults { entries, delay })
     }
 
-    pub(crate) async fn create_leased_file(
-        self: Arc<Self>,
-        id: RequestId,
-        mutation: CreateLeasedFile,
-    ) -> Result<CreatedFile> {
-        let execution = (self.clone()).change_namespace(
-            id,
-            Operation::Create(mutation.request),
-            Vec::new(),
-            Creator {
-                writer_sessions: mutation.writer_sessions,
-                reserved_inode: mutation.reserved_inode,
-            },
-        );
-        let entry: CreatedEntry = self.execute_mutation(id, execution).await?;
-        let credit =
-            self.grant_creation_credit(id.session, entry.attributes.inode, mutation.balance);
-        Ok(CreatedFile { entry, credit })
-    }
-
-    pub(crate) async fn wait_for_recalls(
+    pub async fn wait_for_recalls(
         self: Arc<Self>,
         request: WaitForRecalls,
     ) -> Result<(Recalls, Option<EventBatch>)> {
@@ -235,6 +231,7 @@ impl ShardLeader {
             }
         };
         let recalls = self
+            .context
             .leases
             .wait_for_recalls(holder, wait_for_events)
             .await?;

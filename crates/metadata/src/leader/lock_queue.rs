@@ -8,12 +8,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shinglefs_protocol::file::{FileLock, FindLockConflict, LockWait, SetLock};
+use parking_lot::Mutex;
+use shinglefs_protocol::file::{AnnounceClose, FileLock, FindLockConflict, LockWait, SetLock};
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{InodeId, Result};
 use tokio::time::Instant;
 
-use super::ShardLeader;
+use super::announced_closes::AnnouncedCloses;
+use super::context::LeaderContext;
+use super::mutations::MutationService;
 use crate::state::{Action, Change, HeldLock, RequestResult, ShardState, is_conflicting};
 
 const LOCK_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -34,12 +37,12 @@ struct Waiter {
     has_conflicted: bool,
 }
 
-pub(super) struct LockQueues {
+struct LockQueues {
     waiters: BTreeMap<InodeId, Vec<Waiter>>,
 }
 
 impl LockQueues {
-    pub(super) fn new(state: &ShardState) -> Self {
+    fn new(state: &ShardState) -> Self {
         let expiry = Instant::now() + INHERITED_CLAIM_TIMEOUT;
         let create_waiter = |&request| Waiter {
             request,
@@ -125,21 +128,41 @@ impl LockQueues {
     }
 }
 
-impl ShardLeader {
-    pub(super) async fn run_lock_queue_recording(self: Arc<Self>) {
+pub struct LockService {
+    context: Arc<LeaderContext>,
+    mutations: Arc<MutationService>,
+    /// Nothing else is locked while this is.
+    lock_queues: Mutex<LockQueues>,
+    announced_closes: AnnouncedCloses,
+}
+
+impl LockService {
+    pub fn new(context: Arc<LeaderContext>, mutations: Arc<MutationService>) -> Self {
+        Self {
+            lock_queues: Mutex::new(context.group.read(LockQueues::new)),
+            announced_closes: AnnouncedCloses::default(),
+            context,
+            mutations,
+        }
+    }
+
+    pub async fn run_lock_queue_recording(self: Arc<Self>) {
         loop {
             tokio::time::sleep(RECORDING_INTERVAL).await;
-            let queues =
-                (self.group).read(|state| self.lock_queues.lock().list_changed_queues(state));
+            let queues = (self.context.group)
+                .read(|state| self.lock_queues.lock().list_changed_queues(state));
             if !queues.is_empty()
-                && let Err(error) = self.commit_action(Action::RecordLockQueues(queues)).await
+                && let Err(error) = self
+                    .context
+                    .commit_action(Action::RecordLockQueues(queues))
+                    .await
             {
-                tracing::debug!(shard = %self.shard, %error, "recording the lock queues failed");
+                tracing::debug!(shard = %self.context.shard, %error, "recording the lock queues failed");
             }
         }
     }
 
-    pub(crate) async fn find_lock_conflict(
+    pub async fn find_lock_conflict(
         self: Arc<Self>,
         request: FindLockConflict,
     ) -> Result<Option<FileLock>> {
@@ -160,34 +183,43 @@ impl ShardLeader {
             })
         };
         renew_waiter(LOCK_WAIT_TIMEOUT + CLAIM_TIMEOUT);
-        if is_queued && self.group.read(find_conflict).is_some() {
+        if is_queued && self.context.group.read(find_conflict).is_some() {
             self.lock_queues.lock().record_conflict(inode, waiter);
         }
         if request.wait != LockWait::None {
-            let release = self.wait_until(&self.lock_changed, |state| {
-                find_conflict(state).is_none().then_some(())
-            });
+            let release = self
+                .context
+                .wait_until(&self.context.lock_changed, |state| {
+                    find_conflict(state).is_none().then_some(())
+                });
             let _ = tokio::time::timeout(LOCK_WAIT_TIMEOUT, release).await;
         } else {
-            self.wait_for_announced_closes(&request).await;
+            self.announced_closes
+                .wait_for_closes(&self.context.group, &request)
+                .await;
         }
-        self.confirm_leadership().await?;
+        self.context.confirm_leadership().await?;
         renew_waiter(CLAIM_TIMEOUT);
-        Ok(self.group.read(find_conflict))
+        Ok(self.context.group.read(find_conflict))
     }
 
     /// A waiter that is refused, because an unqueued request came first, keeps its position.
-    pub(crate) async fn set_lock(
+    pub async fn set_lock(
         self: Arc<Self>,
         id: RequestId,
         request: SetLock,
     ) -> Result<RequestResult> {
         let (inode, waiter) = (request.inode, (id.session, request.lock));
         let change = Change::SetLock(request);
-        let result = self.clone().commit_change(id, change).await?;
+        let result = self.mutations.clone().commit_change(id, change).await?;
         if result.response.is_ok() {
             self.lock_queues.lock().remove_waiter(inode, waiter);
         }
         Ok(result)
+    }
+
+    pub async fn announce_close(self: Arc<Self>, request: AnnounceClose) -> Result<()> {
+        self.announced_closes.record_announcement(request);
+        Ok(())
     }
 }

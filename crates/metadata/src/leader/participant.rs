@@ -5,7 +5,8 @@ use std::sync::Arc;
 use shinglefs_protocol::file::EntryTarget;
 use shinglefs_protocol::{InodeId, Result};
 
-use super::ShardLeader;
+use super::context::LeaderContext;
+use super::quotas::QuotaService;
 use crate::state::{Action, Applied, Refusal, ShardState};
 use crate::transaction::{
     FindAncestor, FinishTransaction, GetDecision, PrepareTransaction, ReadEntry, TransactionId,
@@ -15,7 +16,7 @@ use crate::transaction::{
 /// Bounds the work of one `FindAncestor`.
 const MAX_ANCESTOR_STEP_COUNT: usize = 1024;
 
-/// Converts a read for `ShardLeader::wait_until`: `None` while an intent blocks it.
+/// Converts a read for `LeaderContext::wait_until`: `None` while an intent blocks it.
 fn wait_if_blocked<T>(result: Result<T, Refusal>) -> Option<Result<T>> {
     match result {
         Ok(value) => Some(Ok(value)),
@@ -24,13 +25,22 @@ fn wait_if_blocked<T>(result: Result<T, Refusal>) -> Option<Result<T>> {
     }
 }
 
-impl ShardLeader {
-    pub(crate) async fn prepare_transaction(
+pub struct IntentService {
+    context: Arc<LeaderContext>,
+    quotas: Arc<QuotaService>,
+}
+
+impl IntentService {
+    pub fn new(context: Arc<LeaderContext>, quotas: Arc<QuotaService>) -> Self {
+        Self { context, quotas }
+    }
+
+    pub async fn prepare_transaction(
         self: Arc<Self>,
         request: PrepareTransaction,
     ) -> Result<Option<Vote>> {
-        self.confirm_leadership().await?;
-        let (vote, checked) = self.group.read(|state| {
+        self.context.confirm_leadership().await?;
+        let (vote, checked) = self.context.group.read(|state| {
             (
                 state.intents.find_vote(request.transaction),
                 state.check_steps(&request.steps),
@@ -43,10 +53,10 @@ impl ShardLeader {
             Err(_) => return Ok(None),
         }
         if (request.steps.iter()).any(|step| step.find_new_inode().is_some()) {
-            self.check_quotas_known()?;
+            self.quotas.check_quotas_known()?;
         }
         let transaction = request.transaction;
-        let applied = self.propose(Action::Prepare(request)).await?;
+        let applied = self.quotas.propose(Action::Prepare(request)).await?;
         tracing::trace!(?transaction, "intent applied");
         Ok(match applied {
             Ok(Applied::Prepared(vote)) => Some(vote),
@@ -54,12 +64,9 @@ impl ShardLeader {
         })
     }
 
-    pub(crate) async fn finish_transaction(
-        self: Arc<Self>,
-        request: FinishTransaction,
-    ) -> Result<()> {
+    pub async fn finish_transaction(self: Arc<Self>, request: FinishTransaction) -> Result<()> {
         // An abort needs no log entry here: an intent that appears later asks for its decision.
-        let (has_intent, new_file) = self.group.read(|state| {
+        let (has_intent, new_file) = self.context.group.read(|state| {
             let has_intent = state.intents.find_vote(request.transaction).is_some();
             (
                 has_intent,
@@ -71,17 +78,22 @@ impl ShardLeader {
         }
         let transaction = request.transaction;
         if let Some(inode) = new_file {
-            self.soft_state.lock().handles.expect_first_open(inode);
+            self.context
+                .soft_state
+                .lock()
+                .handles
+                .expect_first_open(inode);
         }
-        self.commit_action(Action::Finish(request)).await?;
+        self.context.commit_action(Action::Finish(request)).await?;
         tracing::trace!(?transaction, "intent finished");
         Ok(())
     }
 
     /// Finishes an intent whose coordinator has not sent the decision.
-    pub(super) async fn resolve_intent(self: Arc<Self>, transaction: TransactionId) -> Result<()> {
-        let shard = self.shard;
+    pub async fn resolve_intent(self: Arc<Self>, transaction: TransactionId) -> Result<()> {
+        let shard = self.context.shard;
         let committed_sequence = self
+            .context
             .call_shard(&GetDecision {
                 transaction,
                 participant: shard,
@@ -95,26 +107,28 @@ impl ShardLeader {
         .await
     }
 
-    pub(crate) async fn read_entry(
-        self: Arc<Self>,
-        request: ReadEntry,
-    ) -> Result<Option<EntryTarget>> {
-        self.confirm_leadership().await?;
+    pub async fn read_entry(self: Arc<Self>, request: ReadEntry) -> Result<Option<EntryTarget>> {
+        self.context.confirm_leadership().await?;
         let read =
             |state: &ShardState| wait_if_blocked(state.read_entry(request.parent, &request.name));
-        self.wait_until(&self.intent_finished, read).await
+        self.context
+            .wait_until(&self.context.intent_finished, read)
+            .await
     }
 
-    pub(crate) async fn find_ancestor(self: Arc<Self>, request: FindAncestor) -> Result<InodeId> {
-        self.confirm_leadership().await?;
+    pub async fn find_ancestor(self: Arc<Self>, request: FindAncestor) -> Result<InodeId> {
+        self.context.confirm_leadership().await?;
         let mut ancestor = request.directory;
         for _ in 0..MAX_ANCESTOR_STEP_COUNT {
             let read = move |state: &ShardState| {
                 wait_if_blocked(state.read_parent(ancestor, request.transaction))
             };
-            ancestor = self.wait_until(&self.intent_finished, read).await?;
+            ancestor = self
+                .context
+                .wait_until(&self.context.intent_finished, read)
+                .await?;
             if [InodeId::ROOT, request.stop_at].contains(&ancestor)
-                || ancestor.shard() != self.shard
+                || ancestor.shard() != self.context.shard
             {
                 break;
             }

@@ -22,8 +22,8 @@ use shinglefs_protocol::segment::{Segment, SegmentLayout};
 use shinglefs_protocol::worker::RebuildColumn;
 use shinglefs_protocol::{Error, Result};
 
-use super::ShardLeader;
-use super::zones::BACKGROUND_DRIVE_TIMEOUT;
+use super::columns::ColumnService;
+use super::context::{BACKGROUND_DRIVE_TIMEOUT, LeaderContext};
 
 /// A copy that takes longer is on a slow drive, where the segment would get no stripes.
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -32,26 +32,26 @@ fn create_refusal(reason: String) -> Error {
     Error::Unavailable { reason }
 }
 
-impl ShardLeader {
-    pub(super) async fn resume_segment(self: Arc<Self>, task: ResumeTask) {
-        let result = self.replace_columns(&task).await;
-        match &result {
-            Ok(layout) => tracing::debug!(segment = %layout.id, "resumed a segment"),
-            Err(error) => {
-                tracing::debug!(segment = %task.layout.id, %error, "cannot resume a segment")
-            }
-        }
-        self.change_allocator(move |allocator| allocator.finish_resume(task, result.ok()));
+pub struct SegmentResumer {
+    context: Arc<LeaderContext>,
+    columns: Arc<ColumnService>,
+}
+
+impl SegmentResumer {
+    pub fn new(context: Arc<LeaderContext>, columns: Arc<ColumnService>) -> Self {
+        Self { context, columns }
     }
 
-    async fn replace_columns(self: &Arc<Self>, task: &ResumeTask) -> Result<SegmentLayout> {
+    pub async fn replace_columns(&self, task: &ResumeTask) -> Result<SegmentLayout> {
         let segment = task.layout.id;
-        let row = (self.group).read(|state| state.segments.get_segment(segment).cloned())?;
+        let row =
+            (self.context.group).read(|state| state.segments.get_segment(segment).cloned())?;
         if row.live_bytes == 0 {
             return Err(create_refusal(format!("{segment} is freed without a copy")));
         }
         let copies = task.columns.iter().map(async |&column| {
             let destination = self
+                .columns
                 .bind_column(
                     &row,
                     column,
@@ -86,7 +86,7 @@ impl ShardLeader {
                 destination,
                 loss: ColumnLoss::default(),
             };
-            let is_replaced = self.clone().replace_column(request).await?;
+            let is_replaced = self.columns.clone().replace_column(request).await?;
             let refusal = || create_refusal(format!("column {column} of {segment} has changed"));
             result = result
                 .and(copy_result)
@@ -115,9 +115,12 @@ impl ShardLeader {
             is_decoded: column >= layout.data_column_count(),
             class: IoClass::Clean,
         };
-        let loss = (self.call_drive(destination.drive, &request, COPY_TIMEOUT)).await?;
+        let loss = (self
+            .context
+            .call_drive(destination.drive, &request, COPY_TIMEOUT))
+        .await?;
         let row: Arc<Segment> =
-            (self.group).read(|state| state.segments.get_segment(layout.id).cloned())?;
+            (self.context.group).read(|state| state.segments.get_segment(layout.id).cloned())?;
         let last_block = row.committed_block_count.saturating_sub(1);
         if !loss.blocks.is_empty() || !self.has_valid_block(layout, column, last_block).await? {
             return Err(create_refusal(format!("column {column} has lost blocks")));
@@ -139,7 +142,7 @@ impl ShardLeader {
             class: IoClass::Clean,
             slack: Duration::ZERO,
         };
-        let read = (self.cluster).call_drive(
+        let read = (self.context.cluster).call_drive(
             location.drive,
             &request,
             Vec::new(),

@@ -10,29 +10,54 @@ use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{FileError, InodeId, Result};
 use tokio::time::{sleep, timeout};
 
-use super::ShardLeader;
+use super::context::LeaderContext;
+use super::mutations::MutationService;
+use super::range_leases::RangeLeases;
 use crate::state::{Change, ReadScope, RequestResult};
 
 const SESSION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-impl ShardLeader {
-    pub(crate) async fn change_seals(
+pub struct SealService {
+    context: Arc<LeaderContext>,
+    mutations: Arc<MutationService>,
+    range_leases: Arc<RangeLeases>,
+}
+
+impl SealService {
+    pub fn new(
+        context: Arc<LeaderContext>,
+        mutations: Arc<MutationService>,
+        range_leases: Arc<RangeLeases>,
+    ) -> Self {
+        Self {
+            context,
+            mutations,
+            range_leases,
+        }
+    }
+
+    pub async fn change_seals(
         self: Arc<Self>,
         id: RequestId,
         request: ChangeSeals,
     ) -> Result<RequestResult> {
         if request.inodes.len() > MAX_SEAL_COUNT {
             return self
+                .mutations
+                .clone()
                 .record_failure(id, FileError::InvalidArgument.into())
                 .await;
         }
         let inodes = Vec::from_iter(request.inodes.iter().map(|(inode, _)| *inode));
         loop {
             for &inode in &inodes {
-                self.wait_for_intents(ReadScope::InodeAndEntries(inode))
+                self.context
+                    .wait_for_intents(ReadScope::InodeAndEntries(inode))
                     .await;
             }
-            let change = self.try_change(id, Change::ChangeSeals(request.clone()));
+            let change = self
+                .mutations
+                .try_change(id, Change::ChangeSeals(request.clone()));
             let result = match request.is_sealed {
                 true => {
                     // Each later lease then arrives with attributes that show the seal.
@@ -53,25 +78,30 @@ impl ShardLeader {
     /// Runs `change`, which waits for each holder of the sealed inodes' lease until it answers or has no session.
     async fn commit_unseal<T>(&self, inodes: &[InodeId], change: impl Future<Output = T>) -> T {
         // The holders under earlier leaders are unknown.
-        while !self.soft_state.lock().handles.are_all_asserted() {
+        while !self.context.soft_state.lock().handles.are_all_asserted() {
             sleep(SESSION_POLL_INTERVAL).await;
         }
         let mut change = std::pin::pin!(change);
         loop {
             // A mount opens a sealed file without a request, and reports the handle with a keep-alive.
             for &inode in inodes {
-                self.soft_state.lock().handles.expect_first_open(inode);
+                self.context
+                    .soft_state
+                    .lock()
+                    .handles
+                    .expect_first_open(inode);
             }
             if let Ok(result) = timeout(SESSION_POLL_INTERVAL, &mut change).await {
                 return result;
             }
-            let mount_ids = self.group.read(|state| {
+            let mount_ids = self.context.group.read(|state| {
                 let sessions = state.sessions.list_sessions().into_iter();
                 BTreeSet::from_iter(
                     sessions.filter_map(|session| state.sessions.get_mount_id(session).ok()),
                 )
             });
-            self.leases
+            self.context
+                .leases
                 .end_seal_leases(|mount_id| mount_ids.contains(&mount_id));
         }
     }

@@ -1,7 +1,9 @@
 //! Decides what the trash must purge, and serves the requests about it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use shinglefs_protocol::file::Attributes;
@@ -12,11 +14,11 @@ use shinglefs_protocol::trash::{
 use shinglefs_protocol::{InodeId, PARITY_COLUMN_COUNT, Result, SegmentId};
 use tokio::time::Instant;
 
-use super::ShardLeader;
-use super::background::GARBAGE_INTERVAL;
+use super::context::LeaderContext;
 use super::expiry_clock::ExpiryClock;
 use crate::state::{Action, HEADROOM_DIVISOR, ReadScope, ShardState};
 
+pub const GARBAGE_INTERVAL: Duration = Duration::from_millis(100);
 /// Beyond the memory that deletions have freed, the trash may use this fraction of the shard's cap.
 const EXTRA_MEMORY_DIVISOR: u64 = 64;
 /// From this fill of the metadata drives on, the trash keeps nothing.
@@ -25,46 +27,48 @@ const MAX_FILL_RATIO: f64 = 0.75;
 const ITEM_BYTES: u64 = 128;
 const MAX_PURGED_ITEM_COUNT: u64 = 4096;
 
-#[derive(Default)]
-pub struct TrashLimits {
+pub struct TrashService {
+    context: Arc<LeaderContext>,
     /// Of a running `PurgeTrash`.
     purge_time_ns: AtomicU64,
     /// The wall time of the last one. It covers the files that were unlinked, but not yet in the trash.
     last_purge_ns: AtomicU64,
-    /// For the live state and the trash together. It follows the peak of the live state.
+    /// The limit for the live state and the trash together. It follows the peak of the live state.
     memory_bytes: AtomicU64,
     expiry_clock: Mutex<ExpiryClock>,
 }
 
-impl TrashLimits {
-    pub fn new(state: &ShardState) -> Self {
+impl TrashService {
+    pub fn new(context: Arc<LeaderContext>) -> Self {
         Self {
-            memory_bytes: (state.estimate_memory_bytes() + state.trash.estimate_memory_bytes())
-                .into(),
-            ..Self::default()
+            purge_time_ns: AtomicU64::default(),
+            last_purge_ns: AtomicU64::default(),
+            memory_bytes: context.group.read(|state| {
+                AtomicU64::new(state.estimate_memory_bytes() + state.trash.estimate_memory_bytes())
+            }),
+            expiry_clock: Mutex::default(),
+            context,
         }
     }
-}
 
-impl ShardLeader {
     /// Returns the time up to which items are to be purged.
-    pub(super) fn compute_trash_horizon(&self) -> u64 {
-        let expiry_ns = (self.trash_limits.expiry_clock.lock()).compute_expiry_ns(
+    pub fn compute_trash_horizon(&self) -> u64 {
+        let expiry_ns = (self.expiry_clock.lock()).compute_expiry_ns(
             Instant::now(),
-            self.environment.get_wall_time(),
-            self.config.trash_retention,
+            self.context.environment.get_wall_time(),
+            self.context.config.trash_retention,
         );
-        let (cap_bytes, limits) = (self.config.shard_memory_cap_bytes, &self.trash_limits);
-        let max_bytes = match self.group.get_fill_ratio() < MAX_FILL_RATIO {
+        let cap_bytes = self.context.config.shard_memory_cap_bytes;
+        let max_bytes = match self.context.group.get_fill_ratio() < MAX_FILL_RATIO {
             true => cap_bytes - cap_bytes / HEADROOM_DIVISOR,
             false => 0,
         };
-        let excess_item = self.group.read(|state| {
+        let excess_item = self.context.group.read(|state| {
             let live_bytes = state.estimate_memory_bytes();
             let peak_bytes = state.estimate_peak_memory_bytes();
             let min_bytes =
                 peak_bytes + peak_bytes / HEADROOM_DIVISOR + cap_bytes / EXTRA_MEMORY_DIVISOR;
-            let limit_bytes = limits
+            let limit_bytes = self
                 .memory_bytes
                 .fetch_max(min_bytes, Relaxed)
                 .max(min_bytes)
@@ -74,20 +78,21 @@ impl ShardLeader {
             let count = excess_bytes.div_ceil(ITEM_BYTES).min(MAX_PURGED_ITEM_COUNT);
             state.trash.list_items().take(count as usize).last()
         });
-        let now = shinglefs_protocol::file::Timestamp::from(self.environment.get_wall_time());
-        if limits.last_purge_ns.load(Relaxed) > now.to_nanoseconds() as u64 {
+        let now =
+            shinglefs_protocol::file::Timestamp::from(self.context.environment.get_wall_time());
+        if self.last_purge_ns.load(Relaxed) > now.to_nanoseconds() as u64 {
             // The clock has stepped back.
-            limits.last_purge_ns.store(0, Relaxed);
+            self.last_purge_ns.store(0, Relaxed);
         }
         (excess_item.unwrap_or_default().0)
-            .max(limits.last_purge_ns.load(Relaxed))
+            .max(self.last_purge_ns.load(Relaxed))
             .max(expiry_ns)
-            .max(limits.purge_time_ns.load(Relaxed))
+            .max(self.purge_time_ns.load(Relaxed))
     }
 
     /// Lists up to `max_count` retained segments, oldest first.
     pub fn list_retained_segments(&self, max_count: usize) -> Vec<SegmentId> {
-        self.group.read(|state| {
+        self.context.group.read(|state| {
             state
                 .trash
                 .list_retained_segments()
@@ -98,43 +103,47 @@ impl ShardLeader {
 
     /// Frees those of `segments` that are still retained.
     pub async fn release_segments(self: Arc<Self>, segments: Vec<SegmentId>) -> Result<()> {
-        self.commit_action(Action::ReleaseSegments(segments))
+        self.context
+            .commit_action(Action::ReleaseSegments(segments))
             .await?;
-        self.zone_tasks_changed.notify_one();
+        self.context.zone_tasks_changed.notify_one();
         Ok(())
     }
 
-    pub(crate) async fn pin_segments(self: Arc<Self>, request: PinSegments) -> Result<()> {
-        self.synchronize_shard().await?;
-        let now = shinglefs_protocol::file::Timestamp::from(self.environment.get_wall_time());
+    pub async fn pin_segments(self: Arc<Self>, request: PinSegments) -> Result<()> {
+        self.context.synchronize_shard().await?;
+        let now =
+            shinglefs_protocol::file::Timestamp::from(self.context.environment.get_wall_time());
         let expiry_ns = request.retention.map_or(0, |retention| {
             (now.to_nanoseconds().max(0) as u128).saturating_sub(retention.as_nanos()) as u64
         });
-        let has_effect = self.group.read(|state| {
+        let has_effect = self.context.group.read(|state| {
             let pins = &state.trash.pins;
             (state.segments.find_last_segment()).is_some_and(|segment| !pins.is_pinned(segment))
                 || pins.list_expired_segments(expiry_ns).next().is_some()
         });
         if has_effect {
-            self.commit_action(Action::PinSegments { expiry_ns })
+            self.context
+                .commit_action(Action::PinSegments { expiry_ns })
                 .await?;
-            self.zone_tasks_changed.notify_one();
+            self.context.zone_tasks_changed.notify_one();
         }
         Ok(())
     }
 
-    pub(crate) async fn list_trash(self: Arc<Self>, request: ListTrash) -> Result<Vec<TrashEntry>> {
-        self.synchronize_scope(ReadScope::InodeAndEntries(request.after.0))
+    pub async fn list_trash(self: Arc<Self>, request: ListTrash) -> Result<Vec<TrashEntry>> {
+        self.context
+            .synchronize_scope(ReadScope::InodeAndEntries(request.after.0))
             .await?;
-        Ok(self.group.read(|state| state.list_trash(request)))
+        Ok(self.context.group.read(|state| state.list_trash(request)))
     }
 
-    pub(crate) async fn describe_trash(
+    pub async fn describe_trash(
         self: Arc<Self>,
         request: DescribeTrash,
     ) -> Result<Vec<Option<Attributes>>> {
-        self.synchronize_shard().await?;
-        let state = self.group.read(ShardState::clone);
+        self.context.synchronize_shard().await?;
+        let state = self.context.group.read(ShardState::clone);
         Ok(Vec::from_iter(
             request
                 .inodes
@@ -143,12 +152,15 @@ impl ShardLeader {
         ))
     }
 
-    pub(crate) async fn list_damaged_trash(
+    pub async fn list_damaged_trash(
         self: Arc<Self>,
         ListDamagedTrash { mut inodes, .. }: ListDamagedTrash,
     ) -> Result<Vec<InodeId>> {
-        self.confirm_leadership().await?;
-        let (map, state) = (self.cluster.get_map(), self.group.read(ShardState::clone));
+        self.context.confirm_leadership().await?;
+        let (map, state) = (
+            self.context.cluster.get_map(),
+            self.context.group.read(ShardState::clone),
+        );
         let is_unreadable = |drive| !map.get_drive_health(drive).is_readable();
         let is_damaged = |extent: Extent| match state.segments.get_segment(extent.stripe.segment) {
             Ok(segment) => {
@@ -161,21 +173,30 @@ impl ShardLeader {
         Ok(inodes)
     }
 
-    pub(crate) async fn purge_trash(self: Arc<Self>, _: PurgeTrash) -> Result<()> {
-        self.synchronize_shard().await?;
-        let now = self.environment.get_wall_time().into();
-        let time_ns = self.group.read(|state| state.trash.get_next_time_ns(now)) - 1;
-        (self.trash_limits.last_purge_ns).store(now.to_nanoseconds() as u64, Relaxed);
+    pub async fn purge_trash(self: Arc<Self>, _: PurgeTrash) -> Result<()> {
+        self.context.synchronize_shard().await?;
+        let now = self.context.environment.get_wall_time().into();
+        let time_ns = self
+            .context
+            .group
+            .read(|state| state.trash.get_next_time_ns(now))
+            - 1;
+        (self.last_purge_ns).store(now.to_nanoseconds() as u64, Relaxed);
         // After a clock step, `time_ns` can lie in the future.
-        let leader = self.clone();
-        let _guard =
-            self.create_guard(move |_| leader.trash_limits.purge_time_ns.store(0, Relaxed));
-        while self.group.read(|state| state.trash.has_item_up_to(time_ns)) {
-            self.trash_limits.purge_time_ns.fetch_max(time_ns, Relaxed);
+        let service = self.clone();
+        let _guard = self
+            .context
+            .create_guard(move |_| service.purge_time_ns.store(0, Relaxed));
+        while self
+            .context
+            .group
+            .read(|state| state.trash.has_item_up_to(time_ns))
+        {
+            self.purge_time_ns.fetch_max(time_ns, Relaxed);
             tokio::time::sleep(GARBAGE_INTERVAL).await;
         }
         // `status` counts the pinned segments as trash, and they may hold deleted data too.
-        let segments = self.group.read(|state| {
+        let segments = self.context.group.read(|state| {
             let trash = &state.trash;
             Vec::from_iter(
                 (trash.list_retained_segments()).filter(|&id| trash.pins.is_retained(id)),

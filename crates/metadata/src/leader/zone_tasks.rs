@@ -12,13 +12,13 @@ use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{StreamExt, TryFutureExt};
 use imbl::OrdMap;
 use rustc_hash::FxHashMap;
+use shinglefs_protocol::DriveId;
 use shinglefs_protocol::cluster::DriveHealth;
 use shinglefs_protocol::drive::{ColumnLocation, FinishZone, ResetFreedZone};
-use shinglefs_protocol::{AllocationId, DriveId};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::ShardLeader;
-use super::zones::BACKGROUND_DRIVE_TIMEOUT;
+use super::context::{BACKGROUND_DRIVE_TIMEOUT, LeaderContext};
+use super::garbage::GarbageCollector;
 use crate::state::ZoneTask;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,23 +27,30 @@ const MAX_RUNNING_TASK_COUNT: usize = 1024;
 /// Keeps one slow drive from occupying all slots.
 const MAX_RUNNING_TASK_COUNT_PER_DRIVE: usize = 32;
 
-impl ShardLeader {
-    /// Returns the last allocation that a divergent state may refer to. No zone up to it is reset.
-    pub fn get_max_pinned_allocation(&self) -> Option<AllocationId> {
-        self.group.get_max_pinned_id().map(AllocationId)
+pub struct ZoneTaskRunner {
+    context: Arc<LeaderContext>,
+    garbage: Arc<GarbageCollector>,
+}
+
+impl ZoneTaskRunner {
+    pub fn new(context: Arc<LeaderContext>, garbage: Arc<GarbageCollector>) -> Self {
+        Self { context, garbage }
     }
 
     /// Counts the zones that wait for a reset, on the drives that `is_counted` accepts.
     pub fn count_pending_resets(&self, is_counted: impl Fn(DriveId) -> bool) -> usize {
-        let tasks = self.group.read(|state| state.segments.zone_tasks().clone());
-        let max_pinned = self.get_max_pinned_allocation();
+        let tasks = self
+            .context
+            .group
+            .read(|state| state.segments.zone_tasks().clone());
+        let max_pinned = self.context.get_max_pinned_allocation();
         (tasks.iter())
             .filter(|(location, _)| Some(location.allocation) > max_pinned)
             .filter(|(location, task)| **task == ZoneTask::Reset && is_counted(location.drive))
             .count()
     }
 
-    pub(super) async fn run_zone_tasks(self: Arc<Self>) {
+    pub async fn run_zone_tasks(self: Arc<Self>) {
         let mut running = FuturesUnordered::new();
         // Started tasks, until their removal from the replicated state.
         let mut started = BTreeSet::new();
@@ -55,27 +62,31 @@ impl ShardLeader {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                            biased;
-                            Some((item, is_done)) = running.next() => {
-                                let (location, _): (ColumnLocation, _) = item;
-                                *running_counts.entry(location.drive).or_default() -= 1;
-                                if is_done {
-                                    self.soft_state.lock().finished_zone_tasks.push(item);
-                                } else {
-                                    started.remove(&item);
-                                }
-                                continue;
-                            }
-                            Some(result) = replication.next() => match result {
-                                Ok(tasks) => replicated_tasks = tasks,
-                                Err(_) => {
-            awaited_tasks.clear();
-            continue;}
-                            },
-                            () = self.zone_tasks_changed.notified() => {}
-                            _ = ticks.tick() => {}
-                        }
-            let tasks = self.group.read(|state| state.segments.zone_tasks().clone());
+                biased;
+                Some((item, is_done)) = running.next() => {
+                    let (location, task): (ColumnLocation, _) = item;
+                    *running_counts.entry(location.drive).or_default() -= 1;
+                    if is_done {
+                        self.garbage.add_zone_task(location, task);
+                    } else {
+                        started.remove(&item);
+                    }
+                    continue;
+                }
+                Some(result) = replication.next() => match result {
+                    Ok(tasks) => replicated_tasks = tasks,
+                    Err(_) => {
+                        awaited_tasks.clear();
+                        continue;
+                    }
+                },
+                () = self.context.zone_tasks_changed.notified() => {}
+                _ = ticks.tick() => {}
+            }
+            let tasks = self
+                .context
+                .group
+                .read(|state| state.segments.zone_tasks().clone());
             started.retain(|(location, task)| tasks.get(location) == Some(task));
             let is_unreplicated = |location: &ColumnLocation, task: &ZoneTask| {
                 *task == ZoneTask::Reset && replicated_tasks.get(location) != Some(task)
@@ -85,11 +96,11 @@ impl ShardLeader {
             }) {
                 awaited_tasks = tasks.clone();
                 let tasks = tasks.clone();
-                replication.push_back(self.group.wait_for_live_voters().map_ok(|()| tasks));
+                replication.push_back(self.context.group.wait_for_live_voters().map_ok(|()| tasks));
             }
-            let map = self.cluster.get_map();
+            let map = self.context.cluster.get_map();
             let max_pinned = (!tasks.is_empty())
-                .then(|| self.get_max_pinned_allocation())
+                .then(|| self.context.get_max_pinned_allocation())
                 .flatten();
             for (location, task) in tasks {
                 if task == ZoneTask::Reset && Some(location.allocation) <= max_pinned {
@@ -109,11 +120,11 @@ impl ShardLeader {
                     && started.insert((location, task))
                 {
                     *running_count += 1;
-                    let leader = &self;
+                    let service = &self;
                     running.push(async move {
                         (
                             (location, task),
-                            !health.is_readable() || leader.run_zone_task(location, task).await,
+                            !health.is_readable() || service.run_zone_task(location, task).await,
                         )
                     });
                 }
@@ -126,12 +137,14 @@ impl ShardLeader {
         let (drive, timeout) = (location.drive, BACKGROUND_DRIVE_TIMEOUT);
         let result = match task {
             ZoneTask::Finish => {
-                self.call_drive(drive, &FinishZone { location }, timeout)
+                self.context
+                    .call_drive(drive, &FinishZone { location }, timeout)
                     .await
             }
             ZoneTask::Reset => {
-                let term = self.term;
-                self.call_drive(drive, &ResetFreedZone { location, term }, timeout)
+                let term = self.context.term;
+                self.context
+                    .call_drive(drive, &ResetFreedZone { location, term }, timeout)
                     .await
             }
         };

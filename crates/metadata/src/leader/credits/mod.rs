@@ -8,7 +8,8 @@ mod space_share;
 mod table;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ use shinglefs_protocol::{FileError, InodeId, Result, SessionId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::ShardLeader;
+use super::context::LeaderContext;
 use crate::state::{HEADROOM_DIVISOR, ShardState, UnwrittenBytes};
 use space_share::SpaceShare;
 use table::{CreditTable, Requirement, WaiterId};
@@ -35,34 +36,15 @@ const ALLOTMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECALL_TIMEOUT: Duration = Duration::from_secs(4);
 const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-pub struct Credits {
-    table: Mutex<CreditTable>,
-    creation_count: AtomicU64,
-    /// Starts an exchange with the root's shard now.
-    pub(super) demand_added: Notify,
-    pub(super) allotment_raised: Notify,
-}
-
-impl Credits {
-    pub fn new(state: &ShardState) -> Self {
-        Self {
-            table: Mutex::new(CreditTable::new(state.quota_table())),
-            creation_count: AtomicU64::new(0),
-            demand_added: Notify::new(),
-            allotment_raised: Notify::new(),
-        }
-    }
-}
-
 /// Counts one creation as waiting for an allotment.
-pub(super) struct CreationWaiter<'a> {
-    leader: &'a ShardLeader,
+pub struct CreationWaiter<'a> {
+    service: &'a CreditService,
     id: WaiterId,
 }
 
 impl Drop for CreationWaiter<'_> {
     fn drop(&mut self) {
-        self.leader.credits.table.lock().remove_waiter(self.id);
+        self.service.table.lock().remove_waiter(self.id);
     }
 }
 
@@ -93,16 +75,39 @@ fn compute_requirement(state: &ShardState, request: &AcquireCredit) -> Result<Re
     })
 }
 
-impl ShardLeader {
+pub struct CreditService {
+    context: Arc<LeaderContext>,
+    table: Mutex<CreditTable>,
+    creation_count: AtomicU64,
+    /// Starts an exchange with the root's shard now.
+    pub demand_added: Notify,
+    pub allotment_raised: Notify,
+}
+
+impl CreditService {
+    pub fn new(context: Arc<LeaderContext>) -> Self {
+        Self {
+            table: Mutex::new(
+                context
+                    .group
+                    .read(|state| CreditTable::new(state.quota_table())),
+            ),
+            creation_count: AtomicU64::default(),
+            demand_added: Notify::default(),
+            allotment_raised: Notify::default(),
+            context,
+        }
+    }
+
     /// Runs `access` on the table with its current inputs.
-    pub(super) fn access_credits<T>(
-        &self,
-        access: impl FnOnce(&mut CreditTable, &ShardState) -> T,
-    ) -> T {
-        let (usage, map) = (self.cluster.get_usage(), self.cluster.get_map());
-        let cap_bytes = self.get_memory_cap_bytes();
-        let mut table = self.credits.table.lock();
-        self.group.read(|state| {
+    pub fn access_credits<T>(&self, access: impl FnOnce(&mut CreditTable, &ShardState) -> T) -> T {
+        let (usage, map) = (
+            self.context.cluster.get_usage(),
+            self.context.cluster.get_map(),
+        );
+        let cap_bytes = self.context.capacity.get_memory_cap_bytes();
+        let mut table = self.table.lock();
+        self.context.group.read(|state| {
             let report = state.get_report();
             let mut space = SpaceShare::from_usage(&usage, &map, &report);
             space.add_open_segments(
@@ -123,7 +128,7 @@ impl ShardLeader {
 
     fn get_account_version(&self, state: &ShardState) -> AccountVersion {
         AccountVersion {
-            term: self.term,
+            term: self.context.term,
             change_count: state.inodes.usage.account_change_count(),
         }
     }
@@ -136,12 +141,10 @@ impl ShardLeader {
         }
     }
 
-    pub(crate) async fn acquire_credit(
-        self: Arc<Self>,
-        request: AcquireCredit,
-    ) -> Result<Admission> {
-        self.confirm_leadership().await?;
+    pub async fn acquire_credit(self: Arc<Self>, request: AcquireCredit) -> Result<Admission> {
+        self.context.confirm_leadership().await?;
         let space_timeout = self
+            .context
             .cluster
             .get_usage()
             .get_full_timeout()
@@ -159,7 +162,7 @@ impl ShardLeader {
             let id = WaiterId::Write(session, request.inode, request.offset);
             if !table.grant_credit((session, id), requirement, space_timeout, Instant::now())? {
                 if account != Account::default() && request.wait_duration < REPORT_DELAY {
-                    self.credits.demand_added.notify_one();
+                    self.demand_added.notify_one();
                 }
                 return Ok(Admission::Pending);
             }
@@ -179,7 +182,7 @@ impl ShardLeader {
     }
 
     /// Renews the credit of a mount that has created `inode`. Returns `None` if that is on another shard.
-    pub(super) fn grant_creation_credit(
+    pub fn grant_creation_credit(
         &self,
         session: SessionId,
         inode: InodeId,
@@ -194,11 +197,7 @@ impl ShardLeader {
         })
     }
 
-    pub(super) fn answer_credit_report(
-        &self,
-        session: SessionId,
-        report: &CreditReport,
-    ) -> CreditUpdate {
+    pub fn answer_credit_report(&self, session: SessionId, report: &CreditReport) -> CreditUpdate {
         self.access_credits(|table, state| match state.sessions.get_mount_id(session) {
             Ok(WORKER_MOUNT_ID) | Err(_) => CreditUpdate::default(),
             Ok(_) => CreditUpdate {
@@ -210,8 +209,8 @@ impl ShardLeader {
     }
 
     /// Call it once a second.
-    pub(super) fn expire_credits(&self) {
-        let are_all_reported = self.soft_state.lock().handles.are_all_asserted();
+    pub fn expire_credits(&self) {
+        let are_all_reported = self.context.soft_state.lock().handles.are_all_asserted();
         self.access_credits(|table, state| {
             table.remove_expired(|id| state.sessions.get_mount_id(id).is_ok(), Instant::now());
             if are_all_reported {
@@ -221,12 +220,16 @@ impl ShardLeader {
     }
 
     /// Waits until each running mount has returned its credit from before the latest change of a quota.
-    pub(super) async fn wait_for_recalled_credit(&self) {
-        let version = self.group.read(|state| self.get_account_version(state));
+    pub async fn wait_for_recalled_credit(&self) {
+        let version = self
+            .context
+            .group
+            .read(|state| self.get_account_version(state));
         let deadline = Instant::now() + RECALL_TIMEOUT;
         while Instant::now() < deadline {
-            let sessions = self.credits.table.lock().list_outdated_sessions(version);
-            if (sessions.into_iter()).all(|id| self.soft_state.lock().handles.is_silent(id)) {
+            let sessions = self.table.lock().list_outdated_sessions(version);
+            if (sessions.into_iter()).all(|id| self.context.soft_state.lock().handles.is_silent(id))
+            {
                 return;
             }
             sleep(RECALL_POLL_INTERVAL).await;
@@ -234,17 +237,17 @@ impl ShardLeader {
     }
 
     /// Waits for an allotment of one more inode in `account`. Keep the result until the creation is applied.
-    pub(super) async fn wait_for_inode_allotment(&self, account: Account) -> CreationWaiter<'_> {
-        let id = WaiterId::Creation(self.credits.creation_count.fetch_add(1, Relaxed));
+    pub async fn wait_for_inode_allotment(&self, account: Account) -> CreationWaiter<'_> {
+        let id = WaiterId::Creation(self.creation_count.fetch_add(1, Relaxed));
         let requirement = Requirement {
             account,
             quota: Amount::for_inode(0),
             ..Requirement::default()
         };
         self.access_credits(|table, _| table.add_waiter(id, requirement, Instant::now()));
-        let waiter = CreationWaiter { leader: self, id };
-        self.credits.demand_added.notify_one();
-        let allotment = self.wait_until(&self.credits.allotment_raised, |state| {
+        let waiter = CreationWaiter { service: self, id };
+        self.demand_added.notify_one();
+        let allotment = self.context.wait_until(&self.allotment_raised, |state| {
             (state.quota_table().has_inode_allotment(account)).then_some(())
         });
         // The creation reports a timeout.

@@ -17,13 +17,11 @@ use shinglefs_protocol::range_lease::{
     ChangedRanges, EventBatch, EventCursor, ExchangeLeases, FindChangedRanges, LeaseEvent,
     ListNewerRanges, MAX_BATCH_COUNT, MessageBatch, NewerRanges, WHOLE_FILE,
 };
-use shinglefs_protocol::session::{Mutation, SessionRequest};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId};
-use shinglefs_replication::Group;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::ShardLeader;
+use super::context::LeaderContext;
 use crate::state::{Action, Change, ReadScope, ShardState, list_newer_ranges};
 use file::Barrier;
 use table::{LoggedFiles, RangeLeaseTable};
@@ -44,8 +42,8 @@ impl LoggedFiles for ShardState {
     }
 }
 
-pub(super) struct RangeLeases {
-    group: Arc<Group<ShardState>>,
+pub struct RangeLeases {
+    context: Arc<LeaderContext>,
     table: Mutex<RangeLeaseTable>,
     /// Nothing else is locked while this is.
     event_queued: Mutex<BTreeMap<SessionId, Arc<Notify>>>,
@@ -78,13 +76,13 @@ impl Drop for HandleCheck<'_> {
 }
 
 impl RangeLeases {
-    pub fn new(term: u64, group: Arc<Group<ShardState>>) -> Self {
-        let table = group.read(|state| {
+    pub fn new(context: Arc<LeaderContext>) -> Self {
+        let table = context.group.read(|state| {
             let inodes = state.lease_holders.list_rows().map(|(inode, _)| inode);
-            RangeLeaseTable::new(term, inodes.collect(), state)
+            RangeLeaseTable::new(context.term, inodes.collect(), state)
         });
         Self {
-            group,
+            context,
             table: Mutex::new(table),
             event_queued: Mutex::default(),
             barrier_changed: Notify::new(),
@@ -94,7 +92,7 @@ impl RangeLeases {
 
     fn change_table<T>(&self, change: impl FnOnce(&mut RangeLeaseTable, &ShardState) -> T) -> T {
         let mut table = self.table.lock();
-        let result = self.group.read(|state| change(&mut table, state));
+        let result = self.context.group.read(|state| change(&mut table, state));
         let wakeups = table.take_wakeups();
         drop(table);
         for session in &wakeups.sessions {
@@ -124,7 +122,7 @@ impl RangeLeases {
             state.sessions.get_mount_id(cursor.session)?;
             let mut batch = table.list_events(cursor);
             if batch.term < cursor.term {
-                let (group, leader) = (self.group.id(), None);
+                let (group, leader) = (self.context.group.id(), None);
                 return Err(Error::NotLeader { group, leader });
             }
             let grants = (batch.events.iter())
@@ -174,7 +172,7 @@ impl RangeLeases {
     }
 
     /// Waits until no other session has a lease that conflicts with `barrier`.
-    async fn recall_range(&self, inode: InodeId, barrier: Barrier) -> BarrierGuard<'_> {
+    pub async fn recall_range(&self, inode: InodeId, barrier: Barrier) -> impl Drop {
         let guard = BarrierGuard {
             leases: self,
             inode,
@@ -188,10 +186,89 @@ impl RangeLeases {
             changed.await;
         }
     }
+
+    pub async fn exchange_leases(self: Arc<Self>, request: ExchangeLeases) -> Result<EventBatch> {
+        let result = self.exchange_messages(request.batch);
+        // A deposed leader may not know the session.
+        if result.is_err() {
+            Box::pin(self.context.confirm_leadership()).await?;
+        }
+        result
+    }
+
+    /// Waits until each present handle of `inodes` is confirmed by its session, or has ended.
+    pub async fn check_handles(&self, inodes: &BTreeSet<InodeId>) {
+        let is_listed = |(inode, _): &(InodeId, SessionId)| inodes.contains(inode);
+        let mut handles = BTreeSet::from_iter(
+            (self.context.soft_state.lock().handles.list_handles()).filter(is_listed),
+        );
+        let id = self.change_table(|table, state| {
+            handles.retain(|(_, session)| state.sessions.get_mount_id(*session).is_ok());
+            table.begin_handle_check(handles)
+        });
+        let _check = HandleCheck { leases: self, id };
+        let is_open = |&(inode, session): &(InodeId, SessionId)| {
+            self.context
+                .soft_state
+                .lock()
+                .handles
+                .has_handle(session, inode)
+        };
+        loop {
+            let unconfirmed_handles = self.table.lock().list_unconfirmed_handles(id);
+            if !unconfirmed_handles.iter().any(is_open) {
+                return;
+            }
+            sleep(HANDLE_POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn run_holder_logging(self: Arc<Self>) {
+        loop {
+            let changes = self.table.lock().begin_log_change();
+            let change_count = changes.added.len() + changes.removed.len();
+            if change_count > 0 {
+                let action = Action::ChangeLeaseHolders(changes.clone());
+                while let Err(error) = self.context.commit_action(action.clone()).await {
+                    tracing::debug!(shard = %self.context.shard, %error, "cannot log the lease holders");
+                    sleep(RETRY_DELAY).await;
+                }
+                self.change_table(|table, state| table.finish_log_change(changes, state));
+            }
+            if change_count < MAX_BATCH_COUNT {
+                // An elapsed timeout is the idle case, not a failure.
+                let _ = timeout(REMOVAL_INTERVAL, self.holder_added.notified()).await;
+            }
+        }
+    }
+
+    pub async fn find_changed_ranges(
+        self: Arc<Self>,
+        request: FindChangedRanges,
+    ) -> Result<ChangedRanges> {
+        self.context
+            .synchronize_scope(ReadScope::Inode(request.inode))
+            .await?;
+        let state = self.context.group.read(ShardState::clone);
+        Ok(state
+            .lease_holders
+            .find_changed_ranges(&state.inodes, &state.extents, &request)?)
+    }
+
+    pub async fn list_newer_ranges(
+        self: Arc<Self>,
+        request: ListNewerRanges,
+    ) -> Result<NewerRanges> {
+        self.context
+            .read_scope(ReadScope::Inode(request.inode), |state| {
+                list_newer_ranges(&state.inodes, &state.extents, &request)
+            })
+            .await
+    }
 }
 
 /// Returns the inode and the barrier of a `change` that must follow the buffered changes of other sessions.
-fn find_barrier(session: SessionId, change: &Change) -> Option<(InodeId, Barrier)> {
+pub fn find_barrier(session: SessionId, change: &Change) -> Option<(InodeId, Barrier)> {
     let (inode, range, is_truncation) = match change {
         Change::SetAttributes { request, .. } => match request.size_bytes {
             Some(size_bytes) => (request.inode, size_bytes..u64::MAX, true),
@@ -219,109 +296,4 @@ fn find_barrier(session: SessionId, change: &Change) -> Option<(InodeId, Barrier
         is_truncation,
     };
     Some((inode, barrier))
-}
-
-impl ShardLeader {
-    pub(crate) async fn exchange_leases(
-        self: Arc<Self>,
-        request: ExchangeLeases,
-    ) -> Result<EventBatch> {
-        let result = self.range_leases.exchange_messages(request.batch);
-        // A deposed leader may not know the session.
-        if result.is_err() {
-            Box::pin(self.confirm_leadership()).await?;
-        }
-        result
-    }
-
-    /// Waits until each present handle of `inodes` is confirmed by its session, or has ended.
-    pub(super) async fn check_handles(&self, inodes: &BTreeSet<InodeId>) {
-        let leases = &self.range_leases;
-        let is_listed = |(inode, _): &(InodeId, SessionId)| inodes.contains(inode);
-        let mut handles =
-            BTreeSet::from_iter((self.soft_state.lock().handles.list_handles()).filter(is_listed));
-        let id = leases.change_table(|table, state| {
-            handles.retain(|(_, session)| state.sessions.get_mount_id(*session).is_ok());
-            table.begin_handle_check(handles)
-        });
-        let _check = HandleCheck { leases, id };
-        let is_open = |&(inode, session): &(InodeId, SessionId)| {
-            self.soft_state.lock().handles.has_handle(session, inode)
-        };
-        loop {
-            let unconfirmed_handles = leases.table.lock().list_unconfirmed_handles(id);
-            if !unconfirmed_handles.iter().any(is_open) {
-                return;
-            }
-            sleep(HANDLE_POLL_INTERVAL).await;
-        }
-    }
-
-    /// Commits a change of one inode, after the recall of the leases that conflict with it.
-    pub(crate) async fn change_file<M: Mutation>(
-        self: Arc<Self>,
-        request: SessionRequest<M>,
-        wrap: fn(M) -> Change,
-    ) -> Result<M::Response> {
-        let (id, change) = (request.id, wrap(request.mutation));
-        let _slot = self.admit_mutation(request.deadline).await?;
-        let execution = async {
-            let mut _guard = None;
-            if let Some((inode, barrier)) = find_barrier(id.session, &change)
-                && self
-                    .group
-                    .read(|state| state.sessions.find_result(id))?
-                    .is_none()
-            {
-                // The intent that creates the inode also logs its creator as a holder.
-                self.wait_for_intents(ReadScope::Inode(inode)).await;
-                _guard = Some(self.range_leases.recall_range(inode, barrier).await);
-                self.check_deadline(request.deadline).await?;
-            }
-            self.clone().commit_change(id, change).await
-        };
-        self.execute_mutation(id, execution).await
-    }
-
-    pub(super) async fn run_holder_logging(self: Arc<Self>) {
-        let leases = &self.range_leases;
-        loop {
-            let changes = leases.table.lock().begin_log_change();
-            let change_count = changes.added.len() + changes.removed.len();
-            if change_count > 0 {
-                let action = Action::ChangeLeaseHolders(changes.clone());
-                while let Err(error) = self.commit_action(action.clone()).await {
-                    tracing::debug!(shard = %self.shard, %error, "cannot log the lease holders");
-                    sleep(RETRY_DELAY).await;
-                }
-                leases.change_table(|table, state| table.finish_log_change(changes, state));
-            }
-            if change_count < MAX_BATCH_COUNT {
-                // An elapsed timeout is the idle case, not a failure.
-                let _ = timeout(REMOVAL_INTERVAL, leases.holder_added.notified()).await;
-            }
-        }
-    }
-
-    pub(crate) async fn find_changed_ranges(
-        self: Arc<Self>,
-        request: FindChangedRanges,
-    ) -> Result<ChangedRanges> {
-        self.synchronize_scope(ReadScope::Inode(request.inode))
-            .await?;
-        let state = self.group.read(ShardState::clone);
-        Ok(state
-            .lease_holders
-            .find_changed_ranges(&state.inodes, &state.extents, &request)?)
-    }
-
-    pub(crate) async fn list_newer_ranges(
-        self: Arc<Self>,
-        request: ListNewerRanges,
-    ) -> Result<NewerRanges> {
-        self.read_scope(ReadScope::Inode(request.inode), |state| {
-            list_newer_ranges(&state.inodes, &state.extents, &request)
-        })
-        .await
-    }
 }

@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{InodeId, Result, ShardId, TreeId, define_queries};
 use tokio::time::{Instant, sleep};
 
-use super::ShardLeader;
-use super::quotas::{EXCHANGE_INTERVAL, MAX_BATCH_LENGTH};
+use super::{EXCHANGE_INTERVAL, MAX_BATCH_LENGTH, QuotaService};
 use crate::state::{LinkPage, LinkSearch, QuotaAction, ShardState, find_links};
 
 /// The most files for which one pass reads all entries.
@@ -35,10 +34,10 @@ define_queries! {
     687: StartLinkSearch => (), Node, |request| request.inode.shard();
 }
 
-impl ShardLeader {
-    pub(crate) async fn find_links(self: Arc<Self>, request: FindLinks) -> Result<LinkPage> {
-        self.synchronize_shard().await?;
-        let state = self.group.read(ShardState::clone);
+impl QuotaService {
+    pub async fn find_links(self: Arc<Self>, request: FindLinks) -> Result<LinkPage> {
+        self.context.synchronize_shard().await?;
+        let state = self.context.group.read(ShardState::clone);
         Ok(find_links(
             &state.directories,
             &state.inodes.usage,
@@ -47,7 +46,7 @@ impl ShardLeader {
         ))
     }
 
-    pub(crate) async fn start_link_search(self: Arc<Self>, request: StartLinkSearch) -> Result<()> {
+    pub async fn start_link_search(self: Arc<Self>, request: StartLinkSearch) -> Result<()> {
         self.commit_quota_action(QuotaAction::StartLinkSearch(request.inode))
             .await
     }
@@ -65,7 +64,7 @@ impl ShardLeader {
         let mut links = Vec::new();
         loop {
             let start_time = Instant::now();
-            let page = self.call_shard(&request).await?;
+            let page = self.context.call_shard(&request).await?;
             links.extend(page.links);
             match page.next_key {
                 Some(key) => request.start_key = key,
@@ -78,13 +77,14 @@ impl ShardLeader {
     /// Discards its results if a scan may have changed the trees of directories meanwhile.
     async fn search_links(&self, mut searches: Vec<LinkSearch>) -> Result<()> {
         let started_scan_count = self
+            .context
             .group
             .read(|state| state.tree_scans.started_scan_count());
         let Some(scan_count) = self.poll_shards().await? else {
             return Ok(());
         };
-        let calls =
-            (self.cluster.get_map().list_shards()).map(|shard| self.search_shard(shard, &searches));
+        let calls = (self.context.cluster.get_map().list_shards())
+            .map(|shard| self.search_shard(shard, &searches));
         let links = try_join_all(calls).await?;
         for (inode, tree) in links.into_iter().flatten() {
             if let Ok(index) = searches.binary_search_by_key(&inode, |search| search.inode) {
@@ -104,14 +104,14 @@ impl ShardLeader {
         Ok(())
     }
 
-    pub(super) async fn run_link_searches(self: Arc<Self>) {
+    pub async fn run_link_searches(self: Arc<Self>) {
         loop {
-            let searches =
-                (self.group).read(|state| state.tree_scans.list_link_searches(MAX_SEARCH_COUNT));
+            let searches = (self.context.group)
+                .read(|state| state.tree_scans.list_link_searches(MAX_SEARCH_COUNT));
             if !searches.is_empty()
                 && let Err(error) = self.search_links(searches).await
             {
-                tracing::debug!(shard = %self.shard, %error, "link search failed");
+                tracing::debug!(shard = %self.context.shard, %error, "link search failed");
             }
             sleep(EXCHANGE_INTERVAL).await;
         }

@@ -1,5 +1,9 @@
 //! Exchanges quotas, usage and allotments with the root's shard, and scans new trees.
 
+pub mod ledger;
+pub mod link_searches;
+pub mod refusals;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -16,13 +20,18 @@ use shinglefs_protocol::quota::{
 use shinglefs_protocol::{Error, InodeId, Result, ShardId, TreeId, define_queries};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::ShardLeader;
-use super::credits::allotment::Claim;
-use super::link_searches::StartLinkSearch;
-use super::quota_ledger::{
+use self::ledger::{
     ExchangeQuotas, ExchangeResponse, QuotaLedger, QuotaRows, Version, list_changed_rows,
 };
-use crate::state::{Action, QuotaAction, QuotaTable, ReadScope, ShardState};
+use self::link_searches::StartLinkSearch;
+use self::refusals::PollState;
+use super::context::LeaderContext;
+use super::credits::CreditService;
+use super::credits::allotment::Claim;
+use super::range_leases::RangeLeases;
+use crate::state::{
+    Action, Applied, Change, QuotaAction, QuotaTable, ReadScope, Refusal, ShardState,
+};
 
 pub const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
 /// While there is no quota. The command that sets the first one makes all shards exchange at once.
@@ -56,28 +65,49 @@ struct ExchangeState {
     acknowledged: Option<(ReportedState, Version)>,
 }
 
-#[derive(Default)]
-pub struct QuotaState {
+pub struct QuotaService {
+    context: Arc<LeaderContext>,
+    credits: Arc<CreditService>,
+    range_leases: Arc<RangeLeases>,
     exchange: tokio::sync::Mutex<ExchangeState>,
     ledger: Mutex<QuotaLedger>,
     /// Whether an exchange in this term has returned the usage of all quotas.
     has_complete_usage: AtomicBool,
+    poll_state: PollState,
 }
 
-impl ShardLeader {
-    pub(super) fn get_quota_table(&self) -> QuotaTable {
-        self.group.read(|state| state.quota_table().clone())
+impl QuotaService {
+    pub fn new(
+        context: Arc<LeaderContext>,
+        credits: Arc<CreditService>,
+        range_leases: Arc<RangeLeases>,
+    ) -> Self {
+        Self {
+            exchange: tokio::sync::Mutex::default(),
+            ledger: Mutex::default(),
+            has_complete_usage: AtomicBool::default(),
+            poll_state: PollState::default(),
+            context,
+            credits,
+            range_leases,
+        }
     }
 
     pub(super) async fn commit_quota_action(&self, action: QuotaAction) -> Result<()> {
-        let outcome = self.commit_command(Action::Quota(action), false).await?;
+        let outcome = self
+            .context
+            .commit_command(Action::Quota(action), false)
+            .await?;
         outcome.map(drop).map_err(|refusal| Error::Unavailable {
-            reason: format!("{} refused a change of its quotas: {refusal:?}", self.shard),
+            reason: format!(
+                "{} refused a change of its quotas: {refusal:?}",
+                self.context.shard
+            ),
         })
     }
 
     async fn merge_quotas(&self, mut rows: Vec<(QuotaKey, Quota)>) -> Result<()> {
-        let quotas = self.get_quota_table().quotas().clone();
+        let quotas = self.context.get_quota_table().quotas().clone();
         rows.retain(|(key, copy)| {
             quotas
                 .get(key)
@@ -91,25 +121,25 @@ impl ShardLeader {
         Ok(())
     }
 
-    pub(crate) async fn change_quota(self: Arc<Self>, request: ChangeQuota) -> Result<()> {
+    pub async fn change_quota(self: Arc<Self>, request: ChangeQuota) -> Result<()> {
         self.commit_quota_action(QuotaAction::Change(request)).await
     }
 
-    pub(crate) async fn answer_exchange(
+    pub async fn answer_exchange(
         self: Arc<Self>,
         mut request: ExchangeQuotas,
     ) -> Result<Option<ExchangeResponse>> {
-        self.confirm_leadership().await?;
+        self.context.confirm_leadership().await?;
         self.merge_quotas(std::mem::take(&mut request.rows.quotas))
             .await?;
         let (mut ledger, shard_count) = (
-            self.quota_state.ledger.lock(),
-            self.cluster.get_map().shards.len(),
+            self.ledger.lock(),
+            self.context.cluster.get_map().shards.len(),
         );
         Ok(ledger.exchange_rows(
             request,
-            self.get_quota_table().quotas().clone(),
-            self.term,
+            self.context.get_quota_table().quotas().clone(),
+            self.context.term,
             shard_count,
         ))
     }
@@ -128,14 +158,20 @@ impl ShardLeader {
 
     /// Returns `ExchangeResponse::is_complete`. After a failure, the next exchange sends all rows.
     pub(super) async fn exchange_quotas(&self) -> Result<bool> {
-        let mut exchange = self.quota_state.exchange.lock().await;
-        let shard_count = self.cluster.get_map().shards.len();
-        let plan = self.access_credits(|credits, _| credits.plan_allotments(shard_count));
+        let mut exchange = self.exchange.lock().await;
+        let shard_count = self.context.cluster.get_map().shards.len();
+        let plan = self
+            .credits
+            .access_credits(|credits, _| credits.plan_allotments(shard_count));
         self.commit_rows(&plan.lowered, QuotaAction::SetAllotments)
             .await?;
         // An allotment that is in doubt could still be applied after this report.
-        let table = self.read_settled(|_, state| Ok(state.quota_table().clone()))?;
-        let mut claims = self.access_credits(|credits, _| credits.collect_claims());
+        let table = self
+            .context
+            .read_settled(|_, state| Ok(state.quota_table().clone()))?;
+        let mut claims = self
+            .credits
+            .access_credits(|credits, _| credits.collect_claims());
         let ExchangeResponse {
             version,
             mut rows,
@@ -147,8 +183,8 @@ impl ShardLeader {
             let reported = reported.unwrap_or_default();
             exchange.request_count += 1;
             let request = ExchangeQuotas {
-                shard: self.shard,
-                sequence: (self.term, exchange.request_count),
+                shard: self.context.shard,
+                sequence: (self.context.term, exchange.request_count),
                 known_version,
                 rows: QuotaRows {
                     quotas: list_changed_rows(reported.table.quotas(), table.quotas()),
@@ -157,20 +193,23 @@ impl ShardLeader {
                 claims: list_changed_rows(&reported.claims, &claims),
                 demands: plan.demands.clone(),
             };
-            match self.call_shard(&request).await? {
+            match self.context.call_shard(&request).await? {
                 Some(response) => break response,
-                None if known_version.is_none() => return Err(self.create_not_leader_error()),
+                None if known_version.is_none() => {
+                    return Err(self.context.create_not_leader_error());
+                }
                 None => {}
             }
         };
         self.merge_quotas(rows.quotas).await?;
-        let current = self.get_quota_table();
+        let current = self.context.get_quota_table();
         rows.usage.retain(|&(key, usage)| {
             current.find_limit(key).is_some() && usage != current.get_remote_usage(key)
         });
         self.commit_rows(&rows.usage, QuotaAction::SetRemoteUsage)
             .await?;
-        self.access_credits(|credits, _| credits.set_remote_needs(remote_needs));
+        self.credits
+            .access_credits(|credits, _| credits.set_remote_needs(remote_needs));
         self.commit_rows(&allotments, QuotaAction::SetAllotments)
             .await?;
         self.credits.allotment_raised.notify_waiters();
@@ -178,26 +217,25 @@ impl ShardLeader {
             claims.entry(key).or_default().allotment = allotment;
         }
         exchange.acknowledged = Some((ReportedState { table, claims }, version));
-        (self.quota_state.has_complete_usage)
-            .fetch_or(is_complete || current.quotas().is_empty(), SeqCst);
+        (self.has_complete_usage).fetch_or(is_complete || current.quotas().is_empty(), SeqCst);
         Ok(is_complete)
     }
 
     /// Fails while this shard has no inode and may never have received the quotas and their usage.
-    pub(super) fn check_quotas_known(&self) -> Result<()> {
-        if self.quota_state.has_complete_usage.load(SeqCst)
-            || self.group.read(ShardState::get_report).inode_count > 0
+    pub fn check_quotas_known(&self) -> Result<()> {
+        if self.has_complete_usage.load(SeqCst)
+            || self.context.group.read(ShardState::get_report).inode_count > 0
         {
             return Ok(());
         }
         Err(Error::Unavailable {
-            reason: format!("{} has not received the quotas yet", self.shard),
+            reason: format!("{} has not received the quotas yet", self.context.shard),
         })
     }
 
-    pub(super) async fn run_quota_exchange(self: Arc<Self>) {
+    pub async fn run_quota_exchange(self: Arc<Self>) {
         // Only the rules before V7 leave quotas without allotments. Their scans recorded one tree for each file.
-        let table = self.get_quota_table();
+        let table = self.context.get_quota_table();
         while !table.quotas().is_empty()
             && table.allotments().is_empty()
             && self
@@ -209,11 +247,13 @@ impl ShardLeader {
         }
         let mut idle_deadline = Instant::now();
         loop {
-            if Instant::now() >= idle_deadline || !self.get_quota_table().quotas().is_empty() {
+            if Instant::now() >= idle_deadline
+                || !self.context.get_quota_table().quotas().is_empty()
+            {
                 match self.exchange_quotas().await {
                     Ok(_) => idle_deadline = Instant::now() + IDLE_EXCHANGE_INTERVAL,
                     Err(error) => {
-                        tracing::debug!(shard = %self.shard, %error, "quota exchange failed")
+                        tracing::debug!(shard = %self.context.shard, %error, "quota exchange failed")
                     }
                 }
             }
@@ -222,26 +262,24 @@ impl ShardLeader {
         }
     }
 
-    pub(crate) async fn synchronize_quotas(
-        self: Arc<Self>,
-        _: SynchronizeQuotas,
-    ) -> Result<QuotaReport> {
+    pub async fn synchronize_quotas(self: Arc<Self>, _: SynchronizeQuotas) -> Result<QuotaReport> {
         while !self.exchange_quotas().await? {
             sleep(EXCHANGE_INTERVAL).await;
         }
-        self.wait_for_recalled_credit().await;
-        self.synchronize_shard().await?;
-        let state = self.group.read(ShardState::clone);
+        self.credits.wait_for_recalled_credit().await;
+        self.context.synchronize_shard().await?;
+        let state = self.context.group.read(ShardState::clone);
         Ok(state.tree_scans.get_quota_report(state.quota_table()))
     }
 
-    pub(crate) async fn get_tree_quotas(
+    pub async fn get_tree_quotas(
         self: Arc<Self>,
         request: GetTreeQuotas,
     ) -> Result<Vec<(Amount, Amount)>> {
         let (table, tree) = (
-            self.get_quota_table(),
-            self.group
+            self.context.get_quota_table(),
+            self.context
+                .group
                 .read(|state| state.inodes.usage.get_tree(request.inode)),
         );
         Ok(Vec::from_iter(table.list_trees(tree).filter_map(|key| {
@@ -250,33 +288,39 @@ impl ShardLeader {
         })))
     }
 
-    pub(crate) async fn list_inode_trees(
+    pub async fn list_inode_trees(
         self: Arc<Self>,
         request: ListInodeTrees,
     ) -> Result<Vec<(InodeId, TreeId)>> {
-        self.synchronize_shard().await?;
+        self.context.synchronize_shard().await?;
         Ok(self
+            .context
             .group
             .read(|state| state.inodes.usage.list_inode_trees(request.after)))
     }
 
-    pub(crate) async fn assign_tree(self: Arc<Self>, request: AssignTree) -> Result<()> {
+    pub async fn assign_tree(self: Arc<Self>, request: AssignTree) -> Result<()> {
         self.commit_quota_action(QuotaAction::AssignTree(request.tree, request.inodes))
             .await
     }
 
-    pub(crate) async fn rescan_trees(self: Arc<Self>, _: RescanTrees) -> Result<()> {
+    pub async fn rescan_trees(self: Arc<Self>, _: RescanTrees) -> Result<()> {
         self.commit_quota_action(QuotaAction::StartRescan).await
     }
 
-    pub(crate) async fn correct_trees(self: Arc<Self>, request: CorrectTrees) -> Result<()> {
+    pub async fn correct_trees(self: Arc<Self>, request: CorrectTrees) -> Result<()> {
         self.commit_quota_action(QuotaAction::CorrectTrees(request.corrections))
             .await
     }
 
     async fn advance_tree_scans(&self) -> Result<()> {
-        if !self.group.read(|state| state.tree_scans.has_tree_scans()) {
+        if !self
+            .context
+            .group
+            .read(|state| state.tree_scans.has_tree_scans())
+        {
             let started_scan_count = self
+                .context
                 .group
                 .read(|state| state.tree_scans.started_scan_count());
             // A shard takes a file out of a removed tree only once it knows of the removal.
@@ -286,7 +330,7 @@ impl ShardLeader {
                 .await;
         }
         let (mut scans, mut batches) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        let scanned_state = self.group.read(ShardState::clone);
+        let scanned_state = self.context.group.read(ShardState::clone);
         for (scan, inodes) in scanned_state.list_unassigned_inodes(MAX_BATCH_LENGTH) {
             for inode in inodes {
                 batches
@@ -306,12 +350,18 @@ impl ShardLeader {
                         inodes,
                     }),
             );
-        try_join_all(requests.iter().map(|request| self.call_shard(request))).await?;
+        try_join_all(
+            requests
+                .iter()
+                .map(|request| self.context.call_shard(request)),
+        )
+        .await?;
         for scan in &scans {
-            self.wait_for_intents(ReadScope::InodeAndEntries(scan.directory))
+            self.context
+                .wait_for_intents(ReadScope::InodeAndEntries(scan.directory))
                 .await;
         }
-        let removed_files = (self.group).read(|state| {
+        let removed_files = (self.context.group).read(|state| {
             scanned_state.tree_scans.list_removed_files(
                 &scans,
                 &scanned_state.directories,
@@ -319,18 +369,48 @@ impl ShardLeader {
             )
         });
         let calls = (removed_files.into_iter())
-            .map(|inode| async move { self.call_shard(&StartLinkSearch { inode }).await });
+            .map(|inode| async move { self.context.call_shard(&StartLinkSearch { inode }).await });
         try_join_all(calls).await?;
         self.commit_quota_action(QuotaAction::AdvanceScans(scans))
             .await
     }
 
-    pub(super) async fn run_tree_scans(self: Arc<Self>) {
+    pub async fn run_tree_scans(self: Arc<Self>) {
         loop {
-            while self.group.read(ShardState::is_scanning)
+            while self.context.group.read(ShardState::is_scanning)
                 && self.advance_tree_scans().await.is_ok()
             {}
             sleep(EXCHANGE_INTERVAL).await;
         }
+    }
+
+    /// Commits an action that a quota may limit. It confirms the usage before a refusal.
+    pub async fn propose(&self, mut action: Action) -> Result<Result<Applied, Refusal>> {
+        let (mut _waiter, mut _hold) = (None, None);
+        if !matches!(action, Action::Mutate(_, Change::CommitWrites(_)))
+            && self.context.has_quotas()
+        {
+            if let Some((account, bytes)) = self
+                .context
+                .group
+                .read(|state| state.find_clone_charge(&action))
+            {
+                let hold =
+                    self.credits
+                        .hold_quota(account, bytes, self.confirm_account_usage(account));
+                match (Box::pin(hold).await, &mut action) {
+                    (Err(error), Action::Mutate(_, change)) => *change = Change::Fail(error),
+                    (result, _) => _hold = Some(result?),
+                }
+            }
+            match self.context.commit_command(action.clone(), true).await? {
+                Err(Refusal::UnconfirmedUsage) => Box::pin(self.confirm_usage()).await?,
+                Err(Refusal::NoAllotment(account)) => {
+                    _waiter = Some(Box::pin(self.credits.wait_for_inode_allotment(account)).await)
+                }
+                outcome => return Ok(outcome),
+            }
+        }
+        self.context.commit_command(action, false).await
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::quota::{Amount, Quota, QuotaKey};
 use shinglefs_protocol::{ShardId, define_queries};
 
-use super::credits::allotment::{Claim, Demand};
+use crate::leader::credits::allotment::{Claim, Demand};
 
 /// A leader's term, and a count of its changes or requests.
 pub type Version = (u64, u64);

@@ -10,12 +10,12 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use shinglefs_protocol::credit::Account;
 use shinglefs_protocol::quota::{QuotaKey, RefreshUsage};
 use shinglefs_protocol::{Error, InodeId, Result, ShardId, TreeId, define_queries};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::ShardLeader;
-use super::quotas::EXCHANGE_INTERVAL;
+use super::{EXCHANGE_INTERVAL, QuotaService};
 use crate::state::{Action, Operation, QuotaAction, ShardState};
 
 /// The longest that a refusal waits for the deletion of closed files. The caller then repeats its wait for a
@@ -81,11 +81,12 @@ pub struct PollState {
     last_scanned_tree: AtomicU64,
 }
 
-impl ShardLeader {
+impl QuotaService {
     fn collect_pending_releases(&self) -> PendingReleases {
-        let state = self.group.read(ShardState::clone);
+        let state = self.context.group.read(ShardState::clone);
         let closed_orphans = Vec::from_iter(
-            self.soft_state
+            self.context
+                .soft_state
                 .lock()
                 .handles
                 .list_unused_orphans(state.orphans()),
@@ -104,26 +105,26 @@ impl ShardLeader {
         }
     }
 
-    pub(crate) async fn report_usage(self: Arc<Self>, _: ReportUsage) -> Result<ScanReport> {
-        self.synchronize_shard().await?;
+    pub async fn report_usage(self: Arc<Self>, _: ReportUsage) -> Result<ScanReport> {
+        self.context.synchronize_shard().await?;
         let releases = self.collect_pending_releases();
         self.exchange_quotas().await?;
-        Ok(self.group.read(|state| ScanReport {
+        Ok(self.context.group.read(|state| ScanReport {
             started_scan_count: (!state.is_scanning())
                 .then(|| state.tree_scans.started_scan_count()),
             releases,
         }))
     }
 
-    pub(crate) async fn check_orphans(self: Arc<Self>, request: CheckOrphans) -> Result<()> {
-        let state = self.group.read(ShardState::clone);
+    pub async fn check_orphans(self: Arc<Self>, request: CheckOrphans) -> Result<()> {
+        let state = self.context.group.read(ShardState::clone);
         let is_counted = |inode: &InodeId| {
             state.inodes.is_charged(*inode)
                 && (state.inodes.list_quota_keys(*inode)).any(|key| request.keys.contains(&key))
         };
         let orphans = BTreeSet::from_iter(state.orphans().iter().copied().filter(is_counted));
         if !orphans.is_empty() {
-            self.check_handles(&orphans).await;
+            self.range_leases.check_handles(&orphans).await;
         }
         Ok(())
     }
@@ -142,8 +143,10 @@ impl ShardLeader {
         let request_count = self.poll_state.request_count.load(SeqCst);
         let poll = async {
             loop {
-                let calls = (self.cluster.get_map().list_shards())
-                    .map(|shard| async move { self.call_shard(&ReportUsage { shard }).await });
+                let calls =
+                    (self.context.cluster.get_map().list_shards()).map(|shard| async move {
+                        self.context.call_shard(&ReportUsage { shard }).await
+                    });
                 let reports = try_join_all(calls).await?;
                 if self.exchange_quotas().await? {
                     let mut releases = PendingReleases::default();
@@ -179,9 +182,9 @@ impl ShardLeader {
             } else if is_pending(&releases.orphan_keys) && !are_orphans_checked {
                 let keys =
                     BTreeSet::from_iter(releases.orphan_keys.into_iter().filter(&may_refuse));
-                let calls = self.cluster.get_map().list_shards().map(|shard| {
+                let calls = self.context.cluster.get_map().list_shards().map(|shard| {
                     let keys = keys.clone();
-                    async move { self.call_shard(&CheckOrphans { shard, keys }).await }
+                    async move { self.context.call_shard(&CheckOrphans { shard, keys }).await }
                 });
                 try_join_all(calls).await?;
                 (start_time, are_orphans_checked) = (Instant::now(), true);
@@ -196,7 +199,7 @@ impl ShardLeader {
     /// Precedes the refusal of a creation or link.
     pub(super) async fn confirm_usage(&self) -> Result<()> {
         let has_no_inodes = |key: &QuotaKey| {
-            let headroom = self.get_quota_table().find_headroom(*key);
+            let headroom = self.context.get_quota_table().find_headroom(*key);
             headroom.is_some_and(|headroom| headroom.inode_count == 0)
         };
         self.confirm_usage_of(has_no_inodes).await
@@ -213,26 +216,23 @@ impl ShardLeader {
         }
     }
 
-    pub(crate) async fn refresh_usage(self: Arc<Self>, request: RefreshUsage) -> Result<()> {
-        let keys =
-            (self.group).read(|state| Vec::from_iter(state.inodes.list_quota_keys(request.inode)));
+    pub async fn refresh_usage(self: Arc<Self>, request: RefreshUsage) -> Result<()> {
+        let keys = (self.context.group)
+            .read(|state| Vec::from_iter(state.inodes.list_quota_keys(request.inode)));
         self.wait_for_releases(|key| keys.contains(key)).await
     }
 
-    pub(crate) async fn adopt_unnamed_file(
-        self: Arc<Self>,
-        request: AdoptUnnamedFile,
-    ) -> Result<()> {
-        while (self.group).read(|state| state.tree_scans.has_link_search(request.inode)) {
+    pub async fn adopt_unnamed_file(self: Arc<Self>, request: AdoptUnnamedFile) -> Result<()> {
+        while (self.context.group).read(|state| state.tree_scans.has_link_search(request.inode)) {
             sleep(EXCHANGE_INTERVAL).await;
         }
         let action = QuotaAction::AdoptUnnamedFile(request.tree, request.inode);
-        self.commit_action(Action::Quota(action)).await
+        self.propose(Action::Quota(action)).await.map(drop)
     }
 
     /// Prepares the retry of an `operation` that has crossed the boundary of a tree after
     /// `last_scanned_tree`. Returns the new value of that, which is the same while a scan runs.
-    pub(super) async fn confirm_trees(
+    pub async fn confirm_trees(
         &self,
         operation: &Operation,
         last_scanned_tree: TreeId,
@@ -240,6 +240,7 @@ impl ShardLeader {
         let known_tree = &self.poll_state.last_scanned_tree;
         if known_tree.load(SeqCst) <= last_scanned_tree.0 {
             let tree_count = self
+                .context
                 .get_quota_table()
                 .quotas()
                 .range(..QuotaKey::User(0))
@@ -254,14 +255,21 @@ impl ShardLeader {
         let last_scanned_tree = TreeId(known_tree.load(SeqCst));
         if let Operation::Link(request) = operation {
             let tree = self
+                .context
                 .group
                 .read(|state| state.inodes.usage.get_tree(request.parent));
-            self.call_shard(&AdoptUnnamedFile {
-                tree,
-                inode: request.inode,
-            })
-            .await?;
+            self.context
+                .call_shard(&AdoptUnnamedFile {
+                    tree,
+                    inode: request.inode,
+                })
+                .await?;
         }
         Ok(last_scanned_tree)
+    }
+
+    pub(super) async fn confirm_account_usage(&self, account: Account) -> Result<()> {
+        let keys = Vec::from_iter(self.context.get_quota_table().list_account_keys(account));
+        self.confirm_usage_of(|key| keys.contains(key)).await
     }
 }

@@ -14,7 +14,8 @@ use shinglefs_protocol::file::{
 };
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 
-use crate::{Access, Client, File, NewInode, SeekTarget, WritePosition};
+use crate::Access;
+use crate::{Client, File, NewInode, SeekTarget, WritePosition};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 

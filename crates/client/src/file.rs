@@ -14,15 +14,9 @@ use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_session::OpenHandle;
 
 use crate::namespace::rename_turns::RenameTurns;
-use crate::open_inodes::OpenInode;
+use crate::open_inodes::{Access, OpenInode};
 use crate::write::{DroppedWrites, ErrorReport, FileBuffer, WriteCharge};
 use crate::{Client, NewInode, RangeLease, ReservedIds, WritePosition};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Access {
-    ReadOnly,
-    ReadWrite,
-}
 
 /// A handle. Call [`File::close`] before dropping it, or its locks last until the session ends.
 pub struct File {

@@ -29,22 +29,22 @@ use shinglefs_session::{Leases, Sessions};
 
 pub use activity::{ActivityRecorder, CompletedFlush};
 pub use copies::CopyMode;
-pub use file::{Access, File};
+pub use file::File;
 pub use locks::{ExclusiveLock, LockRequest};
 pub use mmap::{ChangeKind, PAGE_BYTES, RangeChange, RecordSeal, SpillFile};
 pub use namespace::NewInode;
 pub use namespace::directory::Directory;
+pub use open_inodes::Access;
 pub use read::{Fingerprint, SeekTarget};
 pub use shinglefs_session::OpenHandle;
 pub use space::SpaceStatistics;
-pub use takeover::FileDescription;
+pub use takeover::description::FileDescription;
 pub use takeover::records::{InheritedRecords, Record, RecordKind, RecordStore, RecordValue};
 pub use write::{
     ErrorReport, LockRequirement, PageInvalidator, RangeLease, RecordLease, WritePosition,
 };
 
 use mmap::PageStore;
-use namespace::acls::AclCache;
 use namespace::directory_scans::DirectoryScans;
 use namespace::name_predictor::NamePredictor;
 use namespace::rename_turns::RenameTurnTable;
@@ -54,6 +54,8 @@ use open_inodes::OpenInodeTable;
 use read::PrefetchCache;
 use read::byte_cache::ByteCache;
 use write::WritePipeline;
+
+use crate::namespace::acl_cache::AclCache;
 
 /// The small read cache takes this fraction of `ClientConfig::read_buffer_bytes` in addition.
 const SMALL_READ_CACHE_DIVISOR: usize = 64;

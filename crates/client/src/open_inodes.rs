@@ -16,11 +16,11 @@ use shinglefs_protocol::segment::Lifetime;
 use shinglefs_session::{ChangeClock, FileCredit, OpenHandle};
 use tokio::time::Instant;
 
-use crate::locks::LockState;
-use crate::mmap::MappedPages;
+use crate::Client;
+use crate::locks::state::LockState;
+use crate::mmap::pages::MappedPages;
 use crate::read::{ConsumerPace, ExtentCache, Readahead};
 use crate::write::FileBuffer;
-use crate::{Access, Client};
 
 /// For this long after an open, a lookup is expected to be followed by another.
 const OPEN_PREDICTION_DURATION: Duration = Duration::from_secs(1);
@@ -169,4 +169,10 @@ impl Drop for OpenInode {
             }
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    ReadOnly,
+    ReadWrite,
 }

@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 
 use bytes::Bytes;
-use fuser::{Errno, FileAttr, FileType, INodeNo, LockType, Mode, OpenFlags, Owner};
+use fuser::{Errno, FileAttr, FileType, Generation, INodeNo, LockType, Mode, OpenFlags, Owner};
 use rustix::fs::OFlags;
 use shinglefs_client::NewInode;
 use shinglefs_protocol::file::{Attributes, FileKind, LockMode};
@@ -171,3 +171,6 @@ pub fn to_lock_type(mode: LockMode) -> LockType {
         LockMode::Unlocked => LockType::Unlock,
     }
 }
+
+/// Inode ids are never reused.
+pub const GENERATION: Generation = Generation(0);

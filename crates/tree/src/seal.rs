@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Result, bail, Context};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use rustix::fs::XattrFlags;
 use rustix::io::Errno;

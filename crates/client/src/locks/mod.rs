@@ -10,8 +10,8 @@
 mod exclusive_locks;
 pub(crate) mod records;
 mod requests;
+pub(crate) mod state;
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
@@ -20,8 +20,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use parking_lot::Mutex;
-use rangemap::RangeInclusiveMap;
 use shinglefs_protocol::file::{
     AnnounceClose, FileLock, FindLockConflict, LockMode, LockWait, SetLock,
 };
@@ -33,8 +31,8 @@ use tokio::time::timeout;
 pub use exclusive_locks::ExclusiveLock;
 pub use requests::LockRequest;
 
+use crate::locks::state::{HeldLocks, Holder, OwnerKey};
 use crate::open_inodes::OpenInode;
-use crate::takeover::records::Record;
 use crate::{Client, File, LockRequirement};
 
 /// How long a cancelled request still tries to take a lock that is free.
@@ -42,19 +40,12 @@ const CANCELLED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// An outage delays a `close` without writes for this long.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// `is_flock` and `owner` of a [`FileLock`].
-type OwnerKey = (bool, u64);
-
 /// Releases nothing, because no caller has this owner. Its reply shows that a session is alive.
 const PROBE_LOCK: FileLock = create_full_unlock((true, u64::MAX));
 
 const fn create_full_unlock((is_flock, owner): OwnerKey) -> FileLock {
     FileLock::for_whole_file(is_flock, owner, LockMode::Unlocked)
 }
-
-/// The mode of each range of one owner, and the handle through which it was last set. The kernel
-/// derives the owner of an open file description lock from an address, which a later handle can reuse.
-type Holder = RangeInclusiveMap<u64, (LockMode, u64)>;
 
 fn create_range_request(key: OwnerKey, mode: LockMode, range: RangeInclusive<u64>) -> FileLock {
     let (first_offset, last_offset) = range.into_inner();
@@ -64,23 +55,6 @@ fn create_range_request(key: OwnerKey, mode: LockMode, range: RangeInclusive<u64
         last_offset,
         ..create_full_unlock(key)
     }
-}
-
-#[derive(Default)]
-struct HeldLocks {
-    holders: BTreeMap<OwnerKey, Holder>,
-    /// The session that holds the ranges of `holders`, if there are any.
-    session: Option<SessionId>,
-    /// By owner and handle.
-    exclusive_locks: BTreeMap<(OwnerKey, u64), Arc<ExclusiveLock>>,
-    record: Record,
-}
-
-#[derive(Default)]
-pub(crate) struct LockState {
-    held: Mutex<HeldLocks>,
-    /// Held across each `SetLock` request, so that `held` changes in the shard's order.
-    request_order: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl HeldLocks {

@@ -11,10 +11,12 @@ use shinglefs_protocol::file::{FileLock, LockMode, SetLock};
 use shinglefs_protocol::{InodeId, SessionId, ShardId};
 use shinglefs_session::SessionReplacement;
 
-use super::{ExclusiveLock, HeldLocks, create_range_request};
+use super::state::HeldLocks;
+use super::{ExclusiveLock, create_range_request};
+use crate::Client;
 use crate::open_inodes::OpenInode;
+use crate::takeover::description::FileDescription;
 use crate::takeover::records::{COUNTER_COUNT, Record, RecordKind, RecordValue};
-use crate::{Client, FileDescription};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RecordedLocks {

@@ -12,10 +12,11 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
+use shinglefs_protocol::InodeId;
 
-use super::eviction::Evictor;
 use super::merge::{PAGE_BYTES, Page, hash_page, pad_page};
 use super::spill::{RecordSeal, SpillFile};
 
@@ -218,6 +219,14 @@ impl PageStore {
             state.file = None;
         }
     }
+}
+
+/// See `eviction`.
+pub(super) struct Evictor {
+    pub(super) max_page_count: usize,
+    pub(super) drop_pages: Box<dyn Fn(InodeId) -> BoxFuture<'static, ()> + Send + Sync>,
+    /// The copies that the evictions in progress will free.
+    pub(super) evicted_page_count: Mutex<usize>,
 }
 
 #[cfg(test)]

@@ -8,14 +8,8 @@ use parking_lot::Mutex;
 use shinglefs_protocol::InodeId;
 
 use super::PAGE_BYTES;
+use super::copies::Evictor;
 use crate::Client;
-
-pub(super) struct Evictor {
-    max_page_count: usize,
-    drop_pages: Box<dyn Fn(InodeId) -> BoxFuture<'static, ()> + Send + Sync>,
-    /// The copies that the evictions in progress will free.
-    evicted_page_count: Mutex<usize>,
-}
 
 impl Client {
     /// Limits those copies to `max_bytes`. `drop_pages` drops all of the kernel's pages of a file, and

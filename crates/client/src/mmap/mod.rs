@@ -10,6 +10,7 @@ mod copies;
 mod eviction;
 mod merge;
 mod padding;
+pub(crate) mod pages;
 mod refusals;
 mod spill;
 
@@ -18,7 +19,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use shinglefs_protocol::{FileError, InodeId, Result};
 
 pub use changes::{ChangeKind, RangeChange};
@@ -30,38 +30,10 @@ pub use spill::{RecordSeal, SpillFile};
 use crate::open_inodes::OpenInode;
 use crate::write::{PagePart, Stores};
 use crate::{Client, File, WritePosition};
-use bases::PageBases;
-use changes::ChangeTable;
 use merge::Page;
-use padding::Padding;
 
 /// A merge reads and rewrites a whole chunk.
 const MAX_CHUNK_BYTES: usize = 64 << 10;
-
-/// What a mount knows about the kernel's pages of one open inode.
-#[derive(Default)]
-pub(crate) struct MappedPages {
-    state: Mutex<State>,
-    /// Held while a part of a base is replaced. It is locked before `state`.
-    base_lock: Mutex<()>,
-    changes: Arc<ChangeTable>,
-}
-
-#[derive(Default)]
-struct State {
-    bases: PageBases,
-    /// Every page includes the changes up to this version.
-    page_version: u64,
-    padding: Padding,
-}
-
-impl State {
-    fn finish_retirement(&mut self) {
-        self.bases.finish_retirement();
-        let has_base = |range: &Range<u64>| self.bases.get_base(range.start).is_some();
-        self.padding.retain_ranges(has_base);
-    }
-}
 
 /// Splits `length_bytes` at `offset` into the offset of each page, and the indexes in the page and in the bytes.
 fn split_into_pages(
@@ -118,6 +90,17 @@ fn add_cached_writes(
 }
 
 impl Client {
+    /// Whether the fills of `inode` can have a change that another mount has made after `data_version`.
+    pub async fn has_remote_change(&self, inode: InodeId, data_version: u64) -> bool {
+        let Some(inode) = self.find_open_inode(inode) else {
+            return false;
+        };
+        let latest_version = inode.extent_cache.lock().attributes().data_version;
+        let is_remote = || inode.buffer.advance_version(data_version) < latest_version;
+        // `latest_version` can include a commit whose reply has not arrived.
+        is_remote() && (inode.wait_for_commits().await.is_err() || is_remote())
+    }
+
     /// Lets the copies of written pages exceed their memory limit, in an unnamed file in `directory`.
     pub fn set_spill_directory(&self, directory: PathBuf) {
         (self.state.page_store.spill_directory).get_or_init(|| directory);

@@ -6,10 +6,8 @@
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use shinglefs_protocol::InodeId;
 
 use super::merge::Page;
-use crate::Client;
 
 #[derive(Default)]
 pub(super) struct Padding(RangeSet<u64>);
@@ -21,19 +19,6 @@ pub(super) struct PaddingComparison {
     pub omitted_ranges: RangeSet<u64>,
     /// Spans those that have become zeros, and so may be stores.
     pub ambiguous_range: Option<Range<u64>>,
-}
-
-impl Client {
-    /// Whether the fills of `inode` can have a change that another mount has made after `data_version`.
-    pub async fn has_remote_change(&self, inode: InodeId, data_version: u64) -> bool {
-        let Some(inode) = self.find_open_inode(inode) else {
-            return false;
-        };
-        let latest_version = inode.extent_cache.lock().attributes().data_version;
-        let is_remote = || inode.buffer.advance_version(data_version) < latest_version;
-        // `latest_version` can include a commit whose reply has not arrived.
-        is_remote() && (inode.wait_for_commits().await.is_err() || is_remote())
-    }
 }
 
 impl Padding {

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use shinglefs_protocol::Result;
 
 use crate::open_inodes::OpenInode;
-use crate::write::FileBuffer;
+use crate::write::{FileBuffer, StoreOwner};
 use crate::{File, WritePosition};
 
 impl File {
@@ -42,5 +43,11 @@ impl OpenInode {
         let retry_result = Box::pin(retry_stores).await;
         buffer.flush().await.and(retry_result)?;
         check_refusals()
+    }
+}
+
+impl StoreOwner for OpenInode {
+    fn retry_stores(self: Arc<Self>, buffer: &FileBuffer) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.flush_with_stores(buffer).await })
     }
 }

@@ -1,24 +1,11 @@
-//! Reads ACLs through a cache whose key is their digest, so that no entry is ever stale.
+//! Reads ACLs through their cache.
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use shinglefs_protocol::Result;
 use shinglefs_protocol::acl::{Acl, AclDigest, AclKind};
 use shinglefs_protocol::file::Attributes;
 
 use crate::Client;
-use crate::read::byte_cache::ByteCache;
-
-const CACHE_BYTES: usize = 4 << 20;
-
-/// An empty value stands for an absent ACL.
-pub(crate) struct AclCache(Mutex<ByteCache<(AclDigest, AclKind)>>);
-
-impl Default for AclCache {
-    fn default() -> Self {
-        Self(Mutex::new(ByteCache::new(CACHE_BYTES)))
-    }
-}
 
 impl Client {
     /// Returns the ACL that belongs to `attributes`. If the inode's ACLs have changed since, it may

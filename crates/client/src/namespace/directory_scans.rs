@@ -3,14 +3,10 @@
 //! A prefetch only fills the lease cache and the prefetch cache, so it changes no result.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{DirectoryEntry, DirectoryPage, FileKind};
-use shinglefs_rpc::inherit_requester;
 use tokio_util::task::AbortOnDropHandle;
-
-use crate::{Access, Client};
 
 /// Enough for the directories on the paths of several traversals.
 const MAX_SCAN_COUNT: usize = 32;
@@ -18,8 +14,6 @@ const MAX_SCAN_COUNT: usize = 32;
 const MAX_ENTRY_COUNT: usize = 64 * 1024;
 /// Hides a seek of 12 ms from a thread that reads a cached file in 0.4 ms.
 const MAX_WINDOW_ENTRY_COUNT: usize = 32;
-/// A prefetched file is closed after this time, so an abandoned scan delays no deletion for long.
-const HOLD_DURATION: Duration = Duration::from_secs(1);
 
 /// The regular files of one listing that have not been visited.
 struct Scan<T> {
@@ -74,7 +68,7 @@ impl<T> DirectoryScans<T> {
 
     /// If `file` is the next of its listing, calls `start_prefetch` for the files that enter the window,
     /// with whether to fetch their data.
-    fn record_lookup(
+    pub(super) fn record_lookup(
         &mut self,
         directory: InodeId,
         file: InodeId,
@@ -116,28 +110,6 @@ impl<T> DirectoryScans<T> {
                 .as_ref()
                 .is_some_and(|current| current.0 == file);
         }
-    }
-}
-
-impl Client {
-    /// Call it when an application has looked up `file`.
-    pub(crate) fn advance_scan(&self, directory: InodeId, file: InodeId) {
-        let start_prefetch = |entry: DirectoryEntry, is_data_needed| {
-            let client = self.clone();
-            AbortOnDropHandle::new(tokio::spawn(inherit_requester(async move {
-                if client.resolve_entry(directory, &entry.name).await.is_ok()
-                    && is_data_needed
-                    && let Ok(file) = client.open_file(entry.target.inode, Access::ReadOnly).await
-                {
-                    file.inode.prefetch_small_file();
-                    tokio::time::sleep(HOLD_DURATION).await;
-                }
-            })))
-        };
-        self.state
-            .directory_scans
-            .lock()
-            .record_lookup(directory, file, start_prefetch);
     }
 }
 

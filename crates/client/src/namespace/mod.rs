@@ -1,5 +1,6 @@
 //! Operations on directory entries.
 
+pub(crate) mod acl_cache;
 pub(crate) mod acls;
 pub(crate) mod attributes;
 pub(crate) mod directory;
@@ -8,6 +9,7 @@ pub(crate) mod name_predictor;
 pub(crate) mod publication;
 pub(crate) mod rename_turns;
 pub(crate) mod reserved_ids;
+mod scan_prefetch;
 pub(crate) mod seals;
 
 use std::time::Duration;
@@ -16,14 +18,14 @@ use bytes::Bytes;
 use futures::future::join_all;
 use shinglefs_protocol::file::{
     Attributes, Conditional, CreateInode, CreateLink, CreatedEntry, FileKind, MAX_NAME_BYTES,
-    MAX_SYMLINK_BYTES, ReadSymlink, RemoveEntry, RenameEntry, RenameMode,
+    MAX_SYMLINK_BYTES, ReadSymlink, RemoveEntry, RenameEntry, RenameMode, ReserveInodes,
 };
 use shinglefs_protocol::lease::CacheKey;
 use shinglefs_protocol::lookups::Location;
 use shinglefs_protocol::session::{Mutation, ShardRequest};
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
 
-use crate::Client;
+use crate::{Client, ReservedIds};
 
 /// How often a lookup is repeated when the entry's inode vanishes before its attributes are read.
 const MAX_LOOKUP_ATTEMPT_COUNT: usize = 16;
@@ -71,6 +73,23 @@ impl NewInode {
 }
 
 impl Client {
+    /// Returns ids for [`Self::create_file_with_ids`] in `parent`, if it has some. It reserves more in the background.
+    pub fn take_reserved_ids(&self, parent: InodeId) -> Option<ReservedIds> {
+        let shard = parent.shard();
+        let start_refill = || drop(tokio::spawn(self.clone().refill_pool(shard)));
+        let inode = self
+            .state
+            .inode_reservations
+            .take_inode(shard, start_refill)?;
+        let file_id = self.state.open_inodes.lock().generate_file_id();
+        Some(ReservedIds { inode, file_id })
+    }
+
+    async fn refill_pool(self, shard: ShardId) {
+        let result = self.cluster().call_shard(&ReserveInodes { shard }).await;
+        self.state.inode_reservations.finish_refill(shard, result);
+    }
+
     /// Lowers the number of leased names and attributes that this client caches.
     pub fn limit_leases(&self, max_count: usize) {
         self.leases().limit_records(max_count);

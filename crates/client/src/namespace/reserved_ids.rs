@@ -5,10 +5,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use parking_lot::Mutex;
-use shinglefs_protocol::file::{RESERVED_INODE_COUNT, ReserveInodes};
+use shinglefs_protocol::file::RESERVED_INODE_COUNT;
 use shinglefs_protocol::{Error, FileError, InodeId, ShardId};
-
-use crate::Client;
 
 /// The ids of a file that does not exist yet, and of its first handle.
 #[derive(Debug)]
@@ -30,6 +28,37 @@ struct Pool {
 pub(crate) struct InodeReservations(Mutex<BTreeMap<ShardId, Pool>>);
 
 impl InodeReservations {
+    /// Returns an id of `shard`, if it has one. After `start_refill`, the caller must call [`Self::finish_refill`].
+    pub(super) fn take_inode(
+        &self,
+        shard: ShardId,
+        start_refill: impl FnOnce(),
+    ) -> Option<InodeId> {
+        let mut pools = self.0.lock();
+        let pool = pools.entry(shard).or_default();
+        if pool.is_placement_remote {
+            return None;
+        }
+        if (pool.inodes.len() as u64) < RESERVED_INODE_COUNT / 2 && !pool.is_refilling {
+            pool.is_refilling = true;
+            start_refill();
+        }
+        pool.inodes.pop_front()
+    }
+
+    /// `result` is the response to `ReserveInodes`.
+    pub(super) fn finish_refill(&self, shard: ShardId, result: Result<InodeId, Error>) {
+        let mut pools = self.0.lock();
+        let pool = pools.entry(shard).or_default();
+        pool.is_refilling = false;
+        match result {
+            Ok(InodeId(first_id)) => {
+                (pool.inodes).extend((first_id..first_id + RESERVED_INODE_COUNT).map(InodeId))
+            }
+            Err(error) => tracing::debug!(%shard, %error, "cannot reserve inode ids"),
+        }
+    }
+
     /// Records the `result` of a creation in a directory of `shard`.
     pub fn record_placement(&self, shard: ShardId, result: Result<InodeId, &Error>) {
         if let Some(pool) = self.0.lock().get_mut(&shard) {
@@ -38,39 +67,6 @@ impl InodeReservations {
                 Err(Error::File(FileError::PreconditionFailed)) => pool.is_placement_remote = true,
                 Err(_) => {}
             }
-        }
-    }
-}
-
-impl Client {
-    /// Returns ids for [`Self::create_file_with_ids`] in `parent`, if it has some. It reserves more in the background.
-    pub fn take_reserved_ids(&self, parent: InodeId) -> Option<ReservedIds> {
-        let inode = {
-            let mut pools = self.state.inode_reservations.0.lock();
-            let pool = pools.entry(parent.shard()).or_default();
-            if pool.is_placement_remote {
-                return None;
-            }
-            if (pool.inodes.len() as u64) < RESERVED_INODE_COUNT / 2 && !pool.is_refilling {
-                pool.is_refilling = true;
-                tokio::spawn(self.clone().refill_pool(parent.shard()));
-            }
-            pool.inodes.pop_front()?
-        };
-        let file_id = self.state.open_inodes.lock().generate_file_id();
-        Some(ReservedIds { inode, file_id })
-    }
-
-    async fn refill_pool(self, shard: ShardId) {
-        let result = self.cluster().call_shard(&ReserveInodes { shard }).await;
-        let mut pools = self.state.inode_reservations.0.lock();
-        let pool = pools.entry(shard).or_default();
-        pool.is_refilling = false;
-        match result {
-            Ok(InodeId(first_id)) => {
-                (pool.inodes).extend((first_id..first_id + RESERVED_INODE_COUNT).map(InodeId))
-            }
-            Err(error) => tracing::debug!(%shard, %error, "cannot reserve inode ids"),
         }
     }
 }

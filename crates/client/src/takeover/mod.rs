@@ -2,6 +2,7 @@
 //!
 //! Invariant: no lock of a predecessor is released before its delayed mutations are refused.
 
+pub(crate) mod description;
 pub(crate) mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,32 +10,19 @@ use std::io;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_session::MAX_MUTATION_DELAY;
 use tokio::time::timeout;
 
+use crate::Access;
 use crate::locks::records::{InheritedLocks, RecordedLocks};
+use crate::takeover::description::FileDescription;
 use crate::write::records::{InheritedWrites, RecordedWrites};
-use crate::{Access, Client, File};
+use crate::{Client, File};
 use records::{InheritedRecords, RecordStore};
 
 const MAX_CONCURRENT_OPEN_COUNT: usize = 256;
-
-/// What a successor needs to continue a [`File`].
-#[derive(Clone, Serialize, Deserialize)]
-pub struct FileDescription {
-    pub id: u64,
-    /// They serve if the file has been deleted during the takeover.
-    pub attributes: Attributes,
-    is_writable: bool,
-    drop_count: u64,
-    /// Set it if the next write through the handle would repeat bytes of an append.
-    #[serde(skip)]
-    pub is_append_interrupted: bool,
-}
 
 impl File {
     /// Returns the latest data version that only this process's commits separate from `data_version`.

@@ -15,16 +15,16 @@ use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::{Error, InodeId};
 use tokio::task::JoinHandle;
 
-use crate::cache::cached_writes::RacingRequests;
+use crate::cache::lock_handoff::LockHandoffs;
+use crate::cache::loopback_file::LoopbackFile;
+use crate::cache::open_record::OpenRecord;
+use crate::cache::racing_requests::RacingRequests;
 use crate::cache::size::SizeChanges;
 use crate::cache::state::{CacheState, Invalidation};
+use crate::cache::write_leases::Openers;
 use crate::context::callers::Caller;
-use crate::context::write_leases::Openers;
 use crate::convert::RequestResult;
-use crate::kernel::lock_handoff::LockHandoffs;
-use crate::kernel::loopback::LoopbackFile;
 use crate::kernel::notify::{Kernel, run_kernel_call};
-use crate::requests::write::open_record::OpenRecord;
 
 pub use shinglefs_protocol::range_lease::WHOLE_FILE;
 

@@ -20,14 +20,14 @@ use shinglefs_protocol::file::Attributes;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
-use crate::cache::cached_writes::LOCKED_PAGE_TIMEOUT;
+use crate::cache::loopback_file::LoopbackFile;
 use crate::cache::pages::PageCache;
+use crate::cache::racing_requests::LOCKED_PAGE_TIMEOUT;
 use crate::cache::state::SizeReply;
 use crate::cache::zeroing::{Growth, PendingZeroings};
 use crate::context::callers::Caller;
 use crate::context::own_threads::OwnThread;
 use crate::convert::RequestResult;
-use crate::kernel::loopback::LoopbackFile;
 use crate::kernel::notify::run_kernel_call;
 use crate::requests::pending::PendingRequests;
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use shinglefs_client::{Fingerprint, RecordStore};
 use shinglefs_protocol::InodeId;
-use shinglefs_protocol::file::Attributes;
+use shinglefs_protocol::file::{Attributes, MAX_FILE_SIZE_BYTES};
 
 use crate::cache::pages::round_to_pages;
 use crate::cache::stable_size::StableSize;
@@ -675,6 +675,15 @@ impl CacheState {
         sizes[0] = size_bytes;
         self.update_record();
     }
+}
+
+/// Returns the state of a file of which the kernel may have any size and any page.
+pub fn create_unknown_state() -> CacheState {
+    let mut state = CacheState::new(0, 0);
+    state.record_size(MAX_FILE_SIZE_BYTES);
+    state.add_pages(MAX_FILE_SIZE_BYTES);
+    state.record_padding(0..MAX_FILE_SIZE_BYTES);
+    state
 }
 
 #[cfg(test)]

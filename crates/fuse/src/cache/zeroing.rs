@@ -21,14 +21,15 @@ use shinglefs_protocol::session::SESSION_TIMEOUT;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::cache::cached_writes::LOCKED_PAGE_TIMEOUT;
+use crate::cache::loopback_file::LoopbackFile;
 use crate::cache::pages::{PageCache, round_to_pages};
+use crate::cache::racing_requests::LOCKED_PAGE_TIMEOUT;
 use crate::cache::size::{
     InodeLock, POLL_INTERVAL, PREEMPTION_DELAY, REPLY_TIMEOUT, SIZE_CHANGE_TIMEOUT,
 };
 use crate::context::callers::SLEEP_TIMEOUT;
 use crate::convert::RequestResult;
-use crate::kernel::loopback::{HeldInodeLock, LoopbackFile};
+use crate::kernel::loopback::HeldInodeLock;
 
 /// Ends an unforeseen cycle of waits. The holder of the inode's lock can wait for a dead mount's lease.
 const MAX_LOCK_WAIT: Duration = SESSION_TIMEOUT.saturating_mul(2);

@@ -12,7 +12,6 @@ pub(crate) mod own_threads;
 pub(crate) mod processes;
 pub(crate) mod submitted_writes;
 pub(crate) mod write_calls;
-pub(crate) mod write_leases;
 
 use fuser::Request;
 

@@ -55,11 +55,11 @@ impl SubmittedRequest {
             (appends.iter()).filter(|write| self.is_part_of(write, self.range.start));
         if let Some(first) = candidates.next() {
             let read_record = |write: &WriteCall| write.read_bytes(0..MAX_RECORD_BYTES + 1);
-            let is_certain = candidates.all(|other| {
+            let is_confirmed = candidates.all(|other| {
                 other.source == first.source || read_record(other) == read_record(first)
             });
             return Some(WriteCall {
-                source: first.source.filter(|_| is_certain),
+                source: first.source.filter(|_| is_confirmed),
                 ..*first
             });
         }

@@ -16,10 +16,10 @@ use shinglefs_client::Client;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 
+use crate::cache::loopback_file::LoopbackFile;
 use crate::cache::pages::PageCache;
 use crate::inodes::aliases::Location;
 use crate::inodes::table::LocationHash;
-use crate::kernel::loopback::LoopbackFile;
 use crate::kernel::node_calls::{CALL_TIMEOUT, NodeCalls};
 
 const MIN_LINK_COUNT: u32 = 2;

@@ -15,7 +15,7 @@ use shinglefs_protocol::InodeId;
 use crate::context::callers::Caller;
 use crate::expiring_map::ExpiringMap;
 use crate::inodes::aliases::Location;
-use crate::inodes::table::Nodes;
+use crate::inodes::table::InodeTable;
 use crate::kernel::node_calls::{CALL_TIMEOUT, LOCK_TIMEOUT, LONG_LOCK_TIMEOUT, NodeCalls};
 
 /// A search costs two requests for each ancestor, and fails for a directory outside the mount's root.
@@ -23,7 +23,7 @@ const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct MovedDirectories {
     client: Client,
-    nodes: Arc<Nodes>,
+    nodes: Arc<InodeTable>,
     calls: NodeCalls,
     failed_searches: ExpiringMap<INodeNo, ()>,
 }

@@ -17,16 +17,16 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::MountOptions;
 use crate::cache::pages::PageCache;
 use crate::cache::size::InodeLock;
+use crate::cache::state::create_unknown_state;
 use crate::convert::RequestResult;
 use crate::inodes::aliases::{DirectoryNodes, Location};
 use crate::inodes::limit::{NodeLimit, evict_nodes};
+use crate::inodes::permissions::KernelPermissions;
 use crate::kernel::loopback::DIRECTORY_NODE;
 use crate::kernel::notify::{Kernel, run_kernel_call};
-use crate::requests::permissions::KernelPermissions;
-use crate::takeover::create_unknown_state;
+use crate::options::MountOptions;
 
 pub type LocationHash = u64;
 
@@ -88,7 +88,7 @@ impl Node {
     }
 }
 
-pub struct Nodes {
+pub struct InodeTable {
     pub directories: RwLock<DirectoryNodes>,
     /// By node id. It has no aliases of files.
     inodes: Mutex<FxHashMap<InodeId, Node>>,
@@ -99,7 +99,7 @@ pub struct Nodes {
     kernel: Arc<Kernel>,
 }
 
-impl Nodes {
+impl InodeTable {
     pub fn new(client: Client, kernel: Arc<Kernel>, options: &MountOptions) -> Self {
         let limit = NodeLimit::new(options.node_bytes);
         client.limit_leases(limit.max_count);

@@ -26,13 +26,12 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, FileKind};
 use tokio::time::{Instant, sleep};
 
-use crate::MountOptions;
 use crate::context::callers::Caller;
 use crate::expiring_map::ExpiringMap;
 use crate::inodes::aliases::Location;
-use crate::inodes::table::Nodes;
+use crate::inodes::table::InodeTable;
 use crate::kernel::notify::Kernel;
-use crate::requests::entries::REVALIDATION_TIMEOUT;
+use crate::options::MountOptions;
 
 /// A path then costs two requests for each directory in this time. After a rename, a call can wait as long.
 const TTL: Duration = Duration::from_millis(16);
@@ -87,7 +86,7 @@ struct State {
 pub struct Ttls {
     client: Client,
     kernel: Arc<Kernel>,
-    nodes: Arc<Nodes>,
+    nodes: Arc<InodeTable>,
     state: Mutex<State>,
     /// The directories that a call in progress may have searched without a request.
     recent_directories: ExpiringMap<INodeNo, ()>,
@@ -136,7 +135,7 @@ impl CachedName {
 
 impl Ttls {
     pub fn new(
-        client: Client, kernel: Arc<Kernel>, nodes: Arc<Nodes>, options: &MountOptions,
+        client: Client, kernel: Arc<Kernel>, nodes: Arc<InodeTable>, options: &MountOptions,
     ) -> Self {
         let (root, weak_kernel) = (nodes.get_inode(INodeNo::ROOT), Arc::downgrade(&kernel));
         client.leases().set_watcher(Box::new(move |inode| {
@@ -396,3 +395,6 @@ fn invalidate_attributes(kernel: &Kernel, node: INodeNo) {
     // It fails only after the end of the connection.
     let _ = kernel.invalidate_attributes(node);
 }
+
+/// A thread that gets a CPU ends the revalidation of a name within this time.
+pub const REVALIDATION_TIMEOUT: Duration = Duration::from_secs(5);

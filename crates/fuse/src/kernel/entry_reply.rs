@@ -6,7 +6,7 @@ use bytes::BufMut;
 use fuser::{FileAttr, FileType, INodeNo, ReplyData, ReplyEntry};
 use shinglefs_protocol::file::Timestamp;
 
-use crate::requests::replies::GENERATION;
+use crate::convert::GENERATION;
 
 const ENTRY_OUT_BYTES: usize = 128;
 

@@ -2,7 +2,6 @@
 
 pub(crate) mod barrier;
 pub(crate) mod entry_reply;
-pub(crate) mod lock_handoff;
 pub(crate) mod loopback;
 pub(crate) mod node_calls;
 pub(crate) mod notify;

@@ -19,9 +19,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::convert::RequestResult;
 use crate::inodes::aliases::Location;
-use crate::inodes::table::Nodes;
+use crate::inodes::table::InodeTable;
 use crate::inodes::ttls::Ttls;
 use crate::kernel::loopback::{DIRECTORY_NODE, read_cached_link_count};
+use crate::kernel::loopback::{DirectoryWalk, NodeCall};
 use crate::kernel::notify::{Kernel, run_kernel_call};
 use crate::requests::replies::{send_attributes, send_entry};
 
@@ -35,25 +36,8 @@ pub const LONG_LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 const UNUSED_NAME: Bytes = Bytes::from_static(&[b'_'; MAX_NAME_BYTES + 1]);
 const MOVE_RETRY_DELAY: Duration = Duration::from_micros(200);
 
-#[derive(Clone)]
-pub enum NodeCall {
-    /// The replies have the current attributes of this node, which is no directory.
-    File(INodeNo),
-    Directory(Arc<DirectoryWalk>),
-}
-
-pub struct DirectoryWalk {
-    directory: INodeNo,
-    /// The answer to a lookup in `directory`.
-    child: Option<INodeNo>,
-    /// Cancelled when the walk has reached `directory`.
-    arrival: CancellationToken,
-    /// Cancelled when nobody waits for the walk.
-    abandonment: CancellationToken,
-}
-
 impl DirectoryWalk {
-    pub fn answer_lookup(&self, nodes: &Nodes, location: Location, reply: ReplyEntry) {
+    pub fn answer_lookup(&self, nodes: &InodeTable, location: Location, reply: ReplyEntry) {
         let node = match location.0 == self.directory {
             true => self.child,
             false => nodes.directories.read().find_node(&location),
@@ -67,7 +51,7 @@ impl DirectoryWalk {
         }
     }
 
-    pub fn answer_getattr(&self, nodes: &Nodes, node: INodeNo, reply: ReplyAttr) {
+    pub fn answer_getattr(&self, nodes: &InodeTable, node: INodeNo, reply: ReplyAttr) {
         if node == self.directory {
             self.arrival.cancel();
         }
@@ -95,7 +79,7 @@ fn read_cached_permissions(path: &Path) -> io::Result<Permissions> {
 #[derive(Clone)]
 pub struct NodeCalls {
     pub kernel: Arc<Kernel>,
-    pub nodes: Arc<Nodes>,
+    pub nodes: Arc<InodeTable>,
     pub ttls: Arc<Ttls>,
 }
 

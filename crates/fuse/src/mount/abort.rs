@@ -14,7 +14,7 @@ use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create, open, openat};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 use rustix::process::geteuid;
 
-use crate::read_device;
+use crate::mount::point::read_device;
 
 /// A container usually lacks the control filesystem, which root can open without attaching it.
 pub fn open_abort_file((_, minor): (u32, u32)) -> io::Result<File> {

@@ -17,8 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::mount::abort::open_abort_file;
 use crate::mount::capabilities::{NEGOTIATED_PAGE_COUNT, REQUEST_PAGE_COUNT, request_capabilities};
+use crate::mount::point::read_device;
+use crate::options::MountOptions;
 use crate::requests::filesystem::FuseFilesystem;
-use crate::{MountOptions, read_device};
 
 const FUSE_INIT: u32 = 26;
 /// `_IOR(229, 0, uint32_t)`

@@ -3,11 +3,10 @@
 use std::ffi::OsString;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-
-use crate::read_device;
+use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 pub struct MountPoint {
     pub device: (u32, u32),
@@ -52,4 +51,10 @@ impl MountPoint {
         *self.latest_path.lock() = path.clone();
         Ok(path)
     }
+}
+
+/// Returns the major and minor number of the filesystem at `path`, without a request to it.
+pub fn read_device(path: &Path) -> rustix::io::Result<(u32, u32)> {
+    let status = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    Ok((status.stx_dev_major, status.stx_dev_minor))
 }

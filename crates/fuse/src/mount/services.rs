@@ -7,13 +7,13 @@ use fuser::{FileHandle, RequestId};
 use shinglefs_client::{Client, Record};
 use tokio::runtime::Handle;
 
-use crate::MountOptions;
 use crate::cache::pages::WHOLE_FILE;
 use crate::context::RequestContext;
-use crate::inodes::table::Nodes;
+use crate::inodes::table::InodeTable;
 use crate::inodes::ttls::Ttls;
 use crate::kernel::node_calls::NodeCalls;
 use crate::kernel::notify::Kernel;
+use crate::options::MountOptions;
 use crate::requests::attributes::InodeAttributes;
 use crate::requests::busy_poll::BusyPoller;
 use crate::requests::directories::DirectoryHandles;
@@ -33,7 +33,7 @@ pub struct Services {
     pub busy_poller: BusyPoller,
     pub dispatcher: Arc<Dispatcher>,
     pub lock_holders: Arc<LockHolders>,
-    pub nodes: Arc<Nodes>,
+    pub nodes: Arc<InodeTable>,
     pub entries: Arc<Entries>,
     pub early_creates: Arc<EarlyCreates>,
     pub permissions: Arc<PermissionChecker>,
@@ -51,7 +51,7 @@ impl Services {
         client: Client, kernel: Arc<Kernel>, options: &MountOptions, runtime: Handle,
     ) -> Self {
         client.set_spill_directory(options.spill_directory.clone());
-        let nodes = Arc::new(Nodes::new(client.clone(), kernel.clone(), options));
+        let nodes = Arc::new(InodeTable::new(client.clone(), kernel.clone(), options));
         let weak_nodes = Arc::downgrade(&nodes);
         client.limit_filled_pages(options.filled_page_bytes, move |inode| {
             let cache = (weak_nodes.upgrade()).and_then(|nodes| nodes.find_cache(inode));

@@ -13,7 +13,7 @@ use crate::cache::size::InodeLock;
 use crate::context::RequestContext;
 use crate::context::callers::Caller;
 use crate::convert::RequestResult;
-use crate::inodes::table::Nodes;
+use crate::inodes::table::InodeTable;
 use crate::requests::permissions::fetch_access_rules;
 use crate::requests::privileges::{SETGID, UnprivilegedCaller};
 
@@ -32,7 +32,7 @@ pub struct AttributeChange {
 
 pub struct InodeAttributes {
     pub client: Client,
-    pub nodes: Arc<Nodes>,
+    pub nodes: Arc<InodeTable>,
 }
 
 impl InodeAttributes {

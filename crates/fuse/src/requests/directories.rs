@@ -12,7 +12,7 @@ use shinglefs_protocol::file::DirectoryEntry;
 use shinglefs_protocol::{Error, FileError, InodeId};
 
 use crate::convert::{RequestResult, to_entry_error};
-use crate::inodes::table::Nodes;
+use crate::inodes::table::InodeTable;
 
 struct OpenDirectory {
     listing: Arc<Directory>,
@@ -35,13 +35,13 @@ impl RecordValue for RecordedDirectoryHandle {
 
 pub struct DirectoryHandles {
     client: Client,
-    nodes: Arc<Nodes>,
+    nodes: Arc<InodeTable>,
     directories: Mutex<FxHashMap<u64, OpenDirectory>>,
     next_handle: AtomicU64,
 }
 
 impl DirectoryHandles {
-    pub fn new(client: Client, nodes: Arc<Nodes>) -> Self {
+    pub fn new(client: Client, nodes: Arc<InodeTable>) -> Self {
         Self {
             // The mount id is random, so no predecessor has used these.
             next_handle: AtomicU64::new(client.mount_id() >> 2),

@@ -19,18 +19,14 @@ use crate::inodes::aliases::Location;
 use crate::inodes::link_counts::LinkCounts;
 use crate::inodes::moved_directories::MovedDirectories;
 use crate::inodes::recent_lookups::{RecentLookups, RenameDetector, UNKNOWN_THREAD_ID};
-use crate::inodes::table::{LocationHash, Nodes};
-use crate::inodes::ttls::{NameTtl, Ttls};
+use crate::inodes::table::{InodeTable, LocationHash};
+use crate::inodes::ttls::{NameTtl, REVALIDATION_TIMEOUT, Ttls};
 use crate::kernel::node_calls::{CALL_TIMEOUT, LOCK_TIMEOUT, LONG_LOCK_TIMEOUT};
 use crate::requests::permissions::PermissionChecker;
+use crate::requests::replies::NodeEntry;
 
 /// If the mount stalls for longer, its session ends and holds no file.
 const RETRY_TIMEOUT: Duration = SESSION_TIMEOUT;
-/// A thread that gets a CPU ends the revalidation of a name within this time.
-pub const REVALIDATION_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// An entry whose lookup has been counted, so it must be sent.
-pub type NodeEntry = (INodeNo, Attributes);
 
 pub enum NewContent {
     Directory,
@@ -45,7 +41,7 @@ pub struct Entries {
     pub rename_detector: RenameDetector,
     pub link_counts: LinkCounts,
     pub ttls: Arc<Ttls>,
-    nodes: Arc<Nodes>,
+    nodes: Arc<InodeTable>,
     permissions: Arc<PermissionChecker>,
     moved_directories: MovedDirectories,
     recent_lookups: RecentLookups,

@@ -21,7 +21,7 @@ use crate::context::descriptors::find_fstat_handle;
 use crate::context::host::read_protection_level;
 use crate::convert::{RequestResult, has_flag, to_entry_error};
 use crate::inodes::aliases::Location;
-use crate::inodes::table::Nodes;
+use crate::inodes::table::InodeTable;
 use crate::mount::capabilities::KernelFeatures;
 use crate::requests::attributes::InodeAttributes;
 use crate::requests::entries::Entries;
@@ -87,7 +87,7 @@ pub struct FileHandles {
     pub client: Client,
     pub features: KernelFeatures,
     pub is_page_cache_bypassed: bool,
-    pub nodes: Arc<Nodes>,
+    pub nodes: Arc<InodeTable>,
     pub entries: Arc<Entries>,
     pub attributes: Arc<InodeAttributes>,
     pub files: RwLock<FxHashMap<u64, Arc<OpenFile>>>,

@@ -35,8 +35,7 @@ use crate::convert::{
 };
 use crate::inodes::aliases::convert_for_removed_node;
 use crate::kernel::barrier::MARKER_NAME;
-use crate::kernel::loopback::WRITE_BACK_NODE;
-use crate::kernel::node_calls::NodeCall;
+use crate::kernel::loopback::{NodeCall, WRITE_BACK_NODE};
 use crate::mount::capabilities::{KernelFeatures, request_capabilities};
 use crate::mount::commit::{COMMIT_XATTR, commit_all_files, prepare_unmount};
 use crate::mount::services::Services;
@@ -272,7 +271,7 @@ impl Filesystem for FuseFilesystem {
                     },
                     send_entry
                 ),
-                _ => call.answer_lookup(nodes, parent, reply),
+                _ => call.answer_lookup(|node| _ = nodes.count_lookup(node), parent, reply),
             };
         }
         dispatch!(

@@ -464,11 +464,11 @@ impl Fence<'_> {
         let mut locks: Option<Vec<Arc<ExclusiveLock>>> = None;
         loop {
             let step = poll_fn(|context| {
-                let is_certain = match &locks {
+                let is_confirmed = match &locks {
                     Some(locks) => locks.iter().all(|lock| is_valid(lock)),
                     None => self.holders.are_all_locks_valid(),
                 };
-                match is_certain {
+                match is_confirmed {
                     true => change.as_mut().poll(context).map(Some),
                     false => Poll::Ready(None),
                 }

@@ -12,6 +12,7 @@ pub(crate) mod entries;
 pub(crate) mod expected;
 pub(crate) mod files;
 pub(crate) mod filesystem;
+mod flushes;
 pub(crate) mod lock_holders;
 pub(crate) mod locks;
 pub(crate) mod open_file;

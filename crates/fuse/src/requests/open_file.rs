@@ -13,13 +13,13 @@ use shinglefs_client::{Access, Client, ErrorReport, File, Record, SeekTarget};
 use shinglefs_protocol::file::Attributes;
 use tokio_util::task::TaskTracker;
 
+use crate::cache::loopback_file::LoopbackFile;
 use crate::cache::pages::{PageCache, WHOLE_FILE};
 use crate::cache::size::InodeLock;
 use crate::cache::state::HandleMode;
 use crate::context::callers::{Caller, SLEEP_TIMEOUT};
 use crate::context::write_calls::{WholeAppends, WriteCall};
 use crate::convert::{RequestResult, has_flag};
-use crate::kernel::loopback::LoopbackFile;
 use crate::mount::capabilities::KernelFeatures;
 use crate::requests::accounting::UnflushedWrites;
 use crate::requests::dispatch::poll_or_spawn;

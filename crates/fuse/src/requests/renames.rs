@@ -16,13 +16,14 @@ use crate::cache::pages::WHOLE_FILE;
 use crate::context::RequestContext;
 use crate::convert::{RequestResult, to_entry_error};
 use crate::inodes::aliases::Location;
-use crate::inodes::table::Nodes;
-use crate::requests::entries::{Entries, NodeEntry};
+use crate::inodes::table::InodeTable;
+use crate::requests::entries::Entries;
 use crate::requests::permissions::PermissionChecker;
+use crate::requests::replies::NodeEntry;
 
 pub struct Publisher {
     pub client: Client,
-    pub nodes: Arc<Nodes>,
+    pub nodes: Arc<InodeTable>,
     pub entries: Arc<Entries>,
     pub permissions: Arc<PermissionChecker>,
 }

@@ -7,22 +7,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyStatfs, ReplyXattr,
+    Errno, FileAttr, FileHandle, FileType, FopenFlags, INodeNo, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyStatfs, ReplyXattr,
 };
 use shinglefs_client::SpaceStatistics;
 use shinglefs_protocol::file::{Attributes, DirectoryEntry, MAX_NAME_BYTES};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, InodeId};
 
-use crate::convert::{to_file_attr, to_file_type};
+use crate::convert::{GENERATION, to_file_attr, to_file_type};
 use crate::inodes::ttls::NameTtl;
 use crate::kernel::entry_reply::send_entry_reply;
-use crate::requests::entries::NodeEntry;
 
 /// The size of the shortest entry in a `READDIR` reply.
 pub const MIN_DIRECTORY_ENTRY_BYTES: usize = 32;
-/// Inode ids are never reused.
-pub const GENERATION: Generation = Generation(0);
 /// Inodes are limited by the shards' memory, not by a count.
 const REPORTED_FREE_INODE_COUNT: u64 = 1 << 32;
 
@@ -127,3 +124,6 @@ pub fn send_created_file(
     let file_attr = to_file_attr(&attributes);
     reply.created(&Duration::ZERO, &file_attr, GENERATION, handle, flags);
 }
+
+/// An entry whose lookup has been counted, so it must be sent.
+pub type NodeEntry = (INodeNo, Attributes);

@@ -12,11 +12,11 @@ use shinglefs_protocol::InodeId;
 use tokio::time::{sleep, timeout};
 
 use crate::cache::cached_writes::CachedWrite;
+use crate::cache::open_record::OpenRecord;
 use crate::cache::pages::{WHOLE_FILE, round_to_pages};
 use crate::convert::RequestResult;
 use crate::mount::services::Services;
 use crate::requests::open_file::OpenFile;
-use crate::requests::write::open_record::OpenRecord;
 use crate::takeover::gate::{RequestClass, RequestGate};
 
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);

@@ -17,9 +17,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use fuser::{FileHandle, OpenFlags, RequestId};
 use serde::{Deserialize, Serialize};
 use shinglefs_client::{Access, FileDescription, InheritedRecords, RecordKind, RecordValue};
-use shinglefs_protocol::file::MAX_FILE_SIZE_BYTES;
 
-use crate::cache::state::{CacheState, HandleMode};
+use crate::cache::state::HandleMode;
 use crate::context::RequestContext;
 use crate::mount::services::Services;
 use crate::requests::directories::RecordedDirectoryHandle;
@@ -115,15 +114,6 @@ pub fn find_opened_handle(services: &Services, request_id: RequestId) -> Option<
     files
         .iter()
         .find_map(|(handle, open)| is_match(open).then_some(FileHandle(*handle)))
-}
-
-/// Returns the state of a file of which the kernel may have any size and any page.
-pub fn create_unknown_state() -> CacheState {
-    let mut state = CacheState::new(0, 0);
-    state.record_size(MAX_FILE_SIZE_BYTES);
-    state.add_pages(MAX_FILE_SIZE_BYTES);
-    state.record_padding(0..MAX_FILE_SIZE_BYTES);
-    state
 }
 
 /// Call it before the first request is read. It waits for the shards of the open files.

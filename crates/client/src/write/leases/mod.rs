@@ -7,6 +7,7 @@
 //!   That of a [`RecordLease`] may, because the shard lets its requests overtake those that wait.
 //! - A write-back or a commit never waits for a lease, except for the reclaim after a session's end.
 
+mod file;
 mod prediction;
 mod recall;
 mod reclaim;
@@ -23,9 +24,9 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::lookups::Location;
-use shinglefs_protocol::range_lease::LeaseMode::{Append, Map, Record, Write};
+use shinglefs_protocol::range_lease::LeaseMode::{Append, Record, Write};
 use shinglefs_protocol::range_lease::{LeaseMessage, WHOLE_FILE};
-use shinglefs_protocol::{InodeId, SessionId};
+use shinglefs_protocol::{InodeId, Result, SessionId};
 use shinglefs_session::{ChangeClock, LeaseChannel, LeaseEpoch, LogicalTime};
 use tokio::time::timeout;
 
@@ -37,8 +38,6 @@ use table::{LeaseRequest, LeaseTable, PageUse};
 use super::file_state::FileState;
 use super::shard_buffer::{ShardBuffer, State};
 use super::{FileBuffer, WritePipeline, WritePosition};
-use crate::open_inodes::OpenInode;
-use crate::{File, PAGE_BYTES};
 
 /// No event marks the end of a suspension.
 const SUSPENSION_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -56,6 +55,12 @@ pub trait PageInvalidator: Send + Sync {
     ) -> BoxFuture<'static, ()>;
 }
 
+/// The open inode that can merge the rejected mmap writes of a file again.
+pub(crate) trait StoreOwner: Send + Sync {
+    /// Flushes `buffer` together with them.
+    fn retry_stores(self: Arc<Self>, buffer: &FileBuffer) -> BoxFuture<'_, Result<()>>;
+}
+
 /// The leases of one file, from its first writable handle until it is closed and committed.
 #[derive(Default)]
 pub(super) struct FileLeases {
@@ -66,7 +71,7 @@ pub(super) struct FileLeases {
     is_registered: bool,
     /// Those of the latest grant.
     attributes: Option<Attributes>,
-    page_owner: Option<(Weak<dyn PageInvalidator>, Weak<OpenInode>)>,
+    page_owner: Option<(Weak<dyn PageInvalidator>, Weak<dyn StoreOwner>)>,
     /// Another mount has replaced these bytes while pages with them were cached without a lease.
     stale_ranges: RangeSet<u64>,
     /// Those of the rename that is expected after the last commit of a new file.
@@ -452,59 +457,5 @@ fn create_write_request(
         page_use: (copied_range.filter(|range| !range.is_empty()))
             .map_or(PageUse::None, PageUse::Copy),
         ..request
-    }
-}
-
-impl File {
-    /// Waits until no other mount has buffered changes or mapped pages that a write of `length_bytes` at
-    /// `position` must follow. `copied_range` is where the kernel has copied that write into its pages.
-    pub async fn lease_write(
-        &self,
-        position: WritePosition,
-        length_bytes: u64,
-        copied_range: Option<Range<u64>>,
-    ) -> RangeLease {
-        let request = create_write_request(position, length_bytes, copied_range);
-        self.buffer.acquire_lease(request).await.0
-    }
-
-    /// Does the same, or returns `None` and does nothing if that would wait.
-    pub fn try_lease_write(
-        &self,
-        position: WritePosition,
-        length_bytes: u64,
-        copied_range: Option<Range<u64>>,
-    ) -> Option<RangeLease> {
-        let request = create_write_request(position, length_bytes, copied_range);
-        self.buffer.add_request(request, false)
-    }
-
-    /// Waits until reads of `range` include every change that another mount has accepted, except for stores.
-    /// Any later one first drops its pages through the file's [`PageInvalidator`].
-    pub async fn lease_pages(&self, range: Range<u64>) -> RangeLease {
-        debug_assert!(range.start.is_multiple_of(PAGE_BYTES as u64));
-        let request = LeaseRequest {
-            page_use: PageUse::Fill,
-            ..LeaseRequest::new(Map, range)
-        };
-        let (lease, attributes) = self.buffer.acquire_lease(request).await;
-        if let Some(attributes) = attributes {
-            self.inode
-                .extent_cache
-                .lock()
-                .observe_attributes(attributes);
-        }
-        lease
-    }
-
-    /// Call it on a writable handle, before it caches a page.
-    pub fn set_page_invalidator(&self, invalidator: Weak<dyn PageInvalidator>) {
-        let owner = (invalidator, Arc::downgrade(&self.inode));
-        (self.buffer).access_file(|file| file.get_leases().page_owner = Some(owner));
-    }
-
-    /// Whether each change of another mount since the fill of a page, except for stores, has dropped it.
-    pub fn has_intact_leases(&self) -> bool {
-        self.buffer.has_intact_leases()
     }
 }

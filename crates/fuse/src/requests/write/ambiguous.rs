@@ -9,7 +9,7 @@ use std::time::Instant;
 use fuser::Errno;
 use shinglefs_client::RangeLease;
 
-use crate::cache::cached_writes::LOCKED_PAGE_TIMEOUT;
+use crate::cache::racing_requests::LOCKED_PAGE_TIMEOUT;
 use crate::cache::size::InodeLock;
 use crate::cache::state::CacheState;
 use crate::convert::RequestResult;

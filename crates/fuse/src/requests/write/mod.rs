@@ -4,7 +4,6 @@
 
 pub(crate) mod ambiguous;
 pub(crate) mod append_order;
-pub(crate) mod open_record;
 mod range_copies;
 pub(crate) mod stalled;
 
@@ -21,6 +20,7 @@ use shinglefs_protocol::Error;
 use tokio::task::spawn_blocking;
 
 use crate::cache::cached_writes::CachedWrite;
+use crate::cache::open_record::OpenRecord;
 use crate::context::callers::{Caller, SLEEP_TIMEOUT, SystemCall};
 use crate::context::submitted_writes::{SubmittedRequest, hash_data};
 use crate::context::write_calls::WriteCall;
@@ -31,7 +31,6 @@ use crate::requests::open_file::OpenFile;
 use crate::requests::privileges::UnprivilegedCaller;
 use crate::requests::write::ambiguous::AmbiguousWrite;
 use crate::requests::write::append_order::{PendingWrite, QueuedAppend};
-use crate::requests::write::open_record::OpenRecord;
 use crate::requests::write::stalled::{LoadPurpose, StalledData, StalledWrites};
 
 /// A thread that uses this much CPU time after its request has written asynchronously, and need not sleep.

@@ -15,10 +15,10 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
+use crate::cache::loopback_file::LoopbackFile;
 use crate::cache::pages::PageCache;
 use crate::cache::size::PREEMPTION_DELAY;
 use crate::context::own_threads::OwnThread;
-use crate::kernel::loopback::LoopbackFile;
 use crate::kernel::notify::run_kernel_call;
 
 /// The handoffs after a flush can delay writes by this fraction of its duration.

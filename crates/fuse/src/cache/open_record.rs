@@ -14,8 +14,9 @@ use shinglefs_client::RecordLease;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::cache::loopback_file::LoopbackFile;
 use crate::cache::pages::PageCache;
-use crate::kernel::loopback::{HeldInodeLock, LoopbackFile};
+use crate::kernel::loopback::HeldInodeLock;
 use crate::kernel::notify::run_kernel_call;
 
 /// Each change of the holder costs a commit. Busy appenders on several mounts share it among their records.

@@ -1,0 +1,36 @@
+//! The locks that this mount holds on one inode.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rangemap::RangeInclusiveMap;
+use shinglefs_protocol::SessionId;
+use shinglefs_protocol::file::LockMode;
+
+use super::ExclusiveLock;
+use crate::takeover::records::Record;
+
+/// `is_flock` and `owner` of a [`FileLock`].
+pub(super) type OwnerKey = (bool, u64);
+
+/// The mode of each range of one owner, and the handle through which it was last set. The kernel
+/// derives the owner of an open file description lock from an address, which a later handle can reuse.
+pub(super) type Holder = RangeInclusiveMap<u64, (LockMode, u64)>;
+
+#[derive(Default)]
+pub(super) struct HeldLocks {
+    pub(super) holders: BTreeMap<OwnerKey, Holder>,
+    /// The session that holds the ranges of `holders`, if there are any.
+    pub(super) session: Option<SessionId>,
+    /// By owner and handle.
+    pub(super) exclusive_locks: BTreeMap<(OwnerKey, u64), Arc<ExclusiveLock>>,
+    pub(super) record: Record,
+}
+
+#[derive(Default)]
+pub(crate) struct LockState {
+    pub(super) held: Mutex<HeldLocks>,
+    /// Held across each `SetLock` request, so that `held` changes in the shard's order.
+    pub(super) request_order: Arc<tokio::sync::Mutex<()>>,
+}

@@ -18,6 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::content::create_directory;
+use crate::parallel::{StopFlag, run_threads};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Covers the difference between the hosts' fill times.
@@ -143,19 +144,24 @@ impl HostGroup {
         write_value(&path, &serde_json::to_string(&value)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
         let deadline = Instant::now() + GATHER_TIMEOUT;
-        (0..self.count)
-            .map(|host| {
-                let path = get_path(host);
-                (self.wait_for_value(&path, deadline))
-                    .with_context(|| format!("cannot read {}", path.display()))
-            })
-            .collect()
+        let read_bytes = |host| {
+            let path = get_path(host);
+            (self.wait_for_value(&path, deadline))
+                .with_context(|| format!("cannot read {}", path.display()))
+        };
+        // The first host has ranks, so the others poll only one name while those are timed.
+        read_bytes(0)?;
+        let values = run_threads(self.count, &StopFlag::default(), read_bytes)?;
+        (values
+            .iter()
+            .map(|bytes| Ok(serde_json::from_slice(bytes)?)))
+        .collect()
     }
 
-    fn wait_for_value<T: DeserializeOwned>(&self, path: &Path, deadline: Instant) -> Result<T> {
+    fn wait_for_value(&self, path: &Path, deadline: Instant) -> Result<Vec<u8>> {
         loop {
             match read_value(path) {
-                Ok(bytes) => return Ok(serde_json::from_slice(&bytes)?),
+                Ok(bytes) => return Ok(bytes),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => bail!(error),
             }
@@ -240,7 +246,6 @@ impl Drop for HostGroup {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::parallel::{StopFlag, run_threads};
 
     fn join_run(root: &Path, host_index: usize, options: &str) -> Result<HostGroup> {
         let arguments = HostArguments {

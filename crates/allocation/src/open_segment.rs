@@ -11,8 +11,13 @@ use tokio::time::Instant;
 
 use crate::{Context, ResumeTask, get_next_epoch};
 
+/// The cells that a drive writes with one flush.
+pub(crate) const BATCH_CELL_COUNT: u32 = 2;
 /// A healthy drive completes an append within this time, even behind another shard's burst.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a copy's append, which also waits for a whole burst and its restore. Each stall opens a
+/// further segment.
+const SURVIVOR_STALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// A segment outlasts an outage that is shorter than this. Sealing turns its tail into garbage, and
 /// on a small cluster one node is in half of all open segments. Appends time out after as long.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -138,10 +143,11 @@ impl OpenSegment {
     }
 
     /// Whether another segment on the same drives would compete with this one. A full segment keeps them
-    /// until its last batch, of two cells, which leaves time to open the next.
+    /// until its last batch, which leaves time to open the next.
     pub fn occupies_drives(&self, cell_block_count: u32) -> bool {
         self.is_usable(Condition::Healthy)
-            || self.condition == Condition::Healthy && self.get_backlog() > 2 * cell_block_count
+            || self.condition == Condition::Healthy
+                && self.get_backlog() > BATCH_CELL_COUNT * cell_block_count
     }
 
     pub fn is_idle(&self, now: Instant) -> bool {
@@ -303,7 +309,11 @@ impl OpenSegment {
         if self.get_backlog() == 0 {
             self.progress_time = now;
         }
-        let is_impaired = now >= self.progress_time + STALL_TIMEOUT
+        let stall_timeout = match stream {
+            Stream::Survivor(_) => SURVIVOR_STALL_TIMEOUT,
+            _ => STALL_TIMEOUT,
+        };
+        let is_impaired = now >= self.progress_time + stall_timeout
             || self.durable_block_count < self.gap_end_block
             || self
                 .layout

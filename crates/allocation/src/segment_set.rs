@@ -12,11 +12,11 @@ use shinglefs_protocol::{
 use tokio::time::Instant;
 
 use crate::drive_claims::DriveClaims;
-use crate::open_segment::{Condition, OpenSegment, Phase};
+use crate::open_segment::{BATCH_CELL_COUNT, Condition, OpenSegment, Phase};
 use crate::{Context, FenceTask, OpenTask, ShardTables, Task, get_next_epoch};
 
-/// The full cells that may wait for one drive. It writes two with each flush, and the others keep it
-/// busy until their successors have been granted, encoded and sent.
+/// The full cells that may wait for one drive. It writes a batch, and the others keep it busy until their
+/// successors have been granted, encoded and sent.
 const BACKLOG_CELL_COUNT: u32 = 4;
 /// A hard disk writes those cells in this time. Faster drives and smaller cells need as long a backlog.
 const BACKLOG_SECONDS: f64 = 0.16;
@@ -292,7 +292,7 @@ impl SegmentSet {
     }
 
     /// Returns the writable segment with the smallest backlog, or the oldest of equals.
-    /// The cleaner fills its segments in order, so that only the last one has a tail.
+    /// The cleaner fills its segments in order, so that few have a tail, until one has a whole batch queued.
     /// If `waiter_count` segments are about to be opened, the waiters do not queue behind a full cell.
     pub fn choose_segment(
         &self,
@@ -306,19 +306,21 @@ impl SegmentSet {
             true => 1,
             false => compute_backlog_cell_count(context),
         };
-        let max_backlog = max_cell_count * context.placer.map.parameters.max_cell_block_count();
+        let cell_block_count = context.placer.map.parameters.max_cell_block_count();
+        let max_backlog = max_cell_count * cell_block_count;
         let is_ordered = matches!(self.stream, Stream::Survivor(_));
         let candidates = self.list_usable_segments(worst).filter(|segment| {
             (segment.is_active || self.allows_overlap || is_ordered || worst != Condition::Healthy)
                 && segment.phase == Phase::Writable
                 && segment.get_backlog() < max_backlog
         });
-        candidates.min_by_key(|segment| {
-            (
-                segment.condition,
-                if is_ordered { 0 } else { segment.get_backlog() },
-            )
-        })
+        let backlog_unit = match is_ordered {
+            false => 1,
+            // On the last zones, a segment that stays empty is worth more than the throughput.
+            true if context.placer.usage.is_reserve_low => u32::MAX,
+            true => BATCH_CELL_COUNT * cell_block_count,
+        };
+        candidates.min_by_key(|segment| (segment.condition, segment.get_backlog() / backlog_unit))
     }
 
     pub fn grant_stripe(

@@ -47,6 +47,13 @@ const BORROWING_RATE: f64 = 0.25;
 const SUSTAINED_DEADLINE_MARGIN: Duration = Duration::from_millis(1500);
 /// The other classes. Repair takes 8% of the time from saturating readers.
 const CLASS_WEIGHTS: [f64; OTHER_CLASS_COUNT] = [64.0, 128.0, 5.5, 24.0, 1.0];
+/// A copy waits for the busiest of its 18 drives, and holds its destination meanwhile. So within a budget,
+/// the cleaner's weight is this many times as high, unless an application waits for a read.
+const CLEANER_WEIGHT_FACTOR: f64 = 6.0;
+/// The share of the drive's time in that budget, which is about what the cleaner needs at 85% full.
+const CLEANER_BUDGET_SHARE: f64 = 0.15;
+/// The budget saves up the time of one column, with its seeks and flushes.
+const CLEANER_BUDGET_FILL_TIME: Duration = Duration::from_secs(15);
 /// A longer batch was a stall of the drive, which is not the fault of its class.
 const MAX_CHARGE: Duration = Duration::from_secs(1);
 /// Repair is paced at this fraction of its cap. The rest absorbs the batch that crosses the end
@@ -120,6 +127,7 @@ pub(crate) struct Scheduler {
     borrowing_budget: TimeBudget,
     /// When a write of class `SmallWrite` last was served or none was queued.
     small_write_time: Instant,
+    cleaner_budget: TimeBudget,
 }
 
 impl Scheduler {
@@ -139,6 +147,7 @@ impl Scheduler {
                 MAX_REPAIR_CREDIT,
                 now,
             ),
+            cleaner_budget: TimeBudget::new(CLEANER_BUDGET_SHARE, CLEANER_BUDGET_FILL_TIME, now),
         }
     }
 
@@ -163,6 +172,7 @@ impl Scheduler {
         } else if has_job(IoClass::Bulk)
             || has_job(IoClass::Write)
             || has_job(IoClass::Repair) && self.repair_budget.is_available(now)
+            || has_job(IoClass::Clean)
         {
             SUSTAINED_DEADLINE_MARGIN
         } else {
@@ -243,7 +253,14 @@ impl Scheduler {
         start: Instant,
         drive_time: Duration,
     ) {
-        let (class, drive_time) = (turn.class, drive_time.min(MAX_CHARGE));
+        let (class, mut drive_time) = (turn.class, drive_time.min(MAX_CHARGE));
+        if class == IoClass::Clean
+            && !turn.demand.has_urgent_read
+            && self.cleaner_budget.is_available(start)
+        {
+            self.cleaner_budget.charge_time(start, drive_time);
+            drive_time = drive_time.div_f64(CLEANER_WEIGHT_FACTOR);
+        }
         let group = WRITE_CLASS_COUNT.min(class as usize);
         let is_prefetch = class == IoClass::Read && turn.demand.has_prefetch;
         let weight = match is_prefetch && !turn.is_slack_borrowed {
@@ -343,16 +360,29 @@ mod tests {
     #[test]
     fn one_write_class_gets_three_quarters() {
         for class in [IoClass::Bulk, IoClass::Write] {
-            let shares = measure_shares(&[(class, 27), (IoClass::Read, 12), (IoClass::Clean, 72)]);
+            let shares = measure_shares(&[(class, 27), (IoClass::Read, 12), (IoClass::Repair, 72)]);
             assert!((shares[class as usize] - 0.75).abs() < 0.01, "{shares:?}");
         }
+    }
+
+    #[test]
+    fn cleaner_gets_its_budget_beside_saturating_writes_and_reads() {
+        let shares = measure_shares(&[
+            (IoClass::Write, 27),
+            (IoClass::Read, 12),
+            (IoClass::Clean, 72),
+        ]);
+        assert!(
+            (0.15..0.25).contains(&shares[IoClass::Clean as usize]),
+            "{shares:?}"
+        );
     }
 
     #[test]
     fn write_classes_get_equal_shares_and_no_class_starves() {
         let shares = measure_shares(&CLASSES.map(|class| (class, 12 + 15 * class as u64)));
         for share in &shares[..WRITE_CLASS_COUNT] {
-            assert!((0.29..0.32).contains(share), "{shares:?}");
+            assert!((0.27..0.32).contains(share), "{shares:?}");
         }
         assert!(shares.iter().all(|&share| share > 0.0), "{shares:?}");
     }

@@ -21,9 +21,11 @@ const MAX_QUEUE_LENGTH: usize = 1024;
 const STAGING_BACKLOG_LIMIT: usize = 2;
 /// A younger narrow segment is not widened, in case placement keeps producing narrow ones.
 const MIN_WIDENING_AGE: Duration = Duration::from_secs(10);
-/// A segment of which at most this fraction is written has a long tail. A bulk segment of which at most
-/// as much is live is sparse.
+/// A segment of which at most this fraction is written has a long tail.
 const MAX_TAIL_VICTIM_WRITTEN_FRACTION: f64 = 0.75;
+/// A bulk segment of which at most this fraction is live is sparse. One that successive checkpoints share
+/// has more after the first deletion, and the next deletions free it without a copy.
+const MAX_SPARSE_UTILIZATION: f64 = 0.5;
 
 pub struct SurveyInput<'a> {
     pub topology: &'a Topology,
@@ -278,8 +280,8 @@ impl Candidates {
         let written_fraction = f64::from(segment.committed_block_count)
             / f64::from(topology.parameters.column_block_count());
         // Bulk data dies in large pieces, so its garbage says as little about the rest as a tail does.
-        let is_sparse = matches!(segment.stream, Stream::Bulk(_))
-            && utilization <= MAX_TAIL_VICTIM_WRITTEN_FRACTION;
+        let is_sparse =
+            matches!(segment.stream, Stream::Bulk(_)) && utilization <= MAX_SPARSE_UTILIZATION;
         let is_faulty = || {
             segment
                 .layout

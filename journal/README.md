@@ -125,6 +125,7 @@ Each file records one decision: the problem, the options with their numbers, and
 
 ## Tests and reviews
 
+- [The layout of the code](layout.md)
 - [The simulator](simulator.md)
 - [Fault test on real mounts](fault-test.md)
 - [A test suite that can fail, in less time](test-suite.md)

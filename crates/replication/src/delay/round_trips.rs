@@ -1,7 +1,7 @@
 //! A leader's round trips to its followers, from which it learns that its own link is slow or lossy.
 //!
 //! A client's calls are serial, so their time follows the mean round trip, whether a constant delay,
-//! retransmissions or short outages raise it.
+//! retransmissions or short outages raise it. One stall raises it too, but has ended when it is measured.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +15,8 @@ use crate::types::ReplicaId;
 /// A checkpoint makes about 45 calls in succession on each mount. This delay doubles its time.
 pub(crate) const SLOW_ROUND_TRIP: Duration = Duration::from_millis(15);
 const USUAL_DURATION: Duration = Duration::from_secs(10);
+/// The next request after a stall is sent and answered within this time.
+const RECOVERY_TIMEOUT: Duration = Duration::from_millis(40);
 /// At most two nodes are faulty, so the leader is one of them if more peers than that are slow.
 const MAX_FAULTY_PEER_COUNT: usize = 2;
 
@@ -24,10 +26,48 @@ pub(crate) struct RoundTrip {
     pub usual: Duration,
 }
 
+/// Whether a recent mean above [`SLOW_ROUND_TRIP`] says anything about the next request.
+#[derive(Clone, Copy)]
+enum Trend {
+    Fast,
+    /// The mean became slow at this time, and no reply has been prompt since.
+    Rising(Instant),
+    /// The same, but a reply has been prompt.
+    Recovered(Instant),
+    /// A request that was sent after that time was slow too.
+    Persistent,
+}
+
 struct PeerLink {
     recent: MovingMean,
     usual: MovingMean,
     reply_time: Instant,
+    trend: Trend,
+}
+
+impl PeerLink {
+    fn update_trend(&mut self, round_trip: Duration) {
+        self.trend = match self.trend {
+            _ if self.recent.get_mean() <= SLOW_ROUND_TRIP => Trend::Fast,
+            Trend::Fast => Trend::Rising(self.reply_time),
+            Trend::Rising(time) if round_trip <= SLOW_ROUND_TRIP => Trend::Recovered(time),
+            Trend::Rising(time) | Trend::Recovered(time)
+                if round_trip > SLOW_ROUND_TRIP && round_trip <= time.elapsed() =>
+            {
+                Trend::Persistent
+            }
+            trend => trend,
+        };
+    }
+
+    /// Returns the recent mean, or at most [`SLOW_ROUND_TRIP`] if a single stall explains it.
+    fn get_current_mean(&self) -> Duration {
+        match self.trend {
+            Trend::Persistent => self.recent.get_mean(),
+            Trend::Rising(time) if time.elapsed() >= RECOVERY_TIMEOUT => self.recent.get_mean(),
+            _ => self.recent.get_mean().min(SLOW_ROUND_TRIP),
+        }
+    }
 }
 
 /// The samples of one term.
@@ -42,12 +82,14 @@ impl RoundTrips {
             // The recent mean of a link that was slow from the start then never seems to have risen.
             usual: MovingMean::new(round_trip),
             reply_time: Instant::now(),
+            trend: Trend::Fast,
         });
         // A peer that has had no requests says nothing about the time between them.
         let elapsed = link.reply_time.elapsed().min(RECENT_DURATION);
         link.reply_time = Instant::now();
         (link.recent).add_timed_sample(round_trip, elapsed, RECENT_DURATION);
         (link.usual).add_timed_sample(round_trip, elapsed, USUAL_DURATION);
+        link.update_trend(round_trip);
     }
 
     pub fn get_recent_mean(&self, peer: ReplicaId) -> Duration {
@@ -60,7 +102,7 @@ impl RoundTrips {
         let get_means = |peer| {
             let link = self.0.get(&peer)?;
             Some(RoundTrip {
-                recent: link.recent.get_mean(),
+                recent: link.get_current_mean(),
                 usual: link.usual.get_mean(),
             })
         };
@@ -101,6 +143,17 @@ mod tests {
             link.recent > SLOW_ROUND_TRIP.max(4 * link.usual),
             "{link:?}"
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn own_link_is_slow_only_after_a_second_stall() {
+        let mut trips = RoundTrips::default();
+        for is_slow in [false, true] {
+            tokio::time::advance(Duration::from_millis(300)).await;
+            record_replies(&mut trips, 10, [300; 4]).await;
+            let link = record_replies(&mut trips, 100, [1; 4]).await;
+            assert_eq!(link.recent > SLOW_ROUND_TRIP, is_slow, "{link:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

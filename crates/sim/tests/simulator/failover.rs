@@ -298,3 +298,25 @@ fn leader_stays_if_all_links_are_slow_in_bursts() {
     });
     assert!(term_count <= 2);
 }
+
+#[test]
+fn single_stalls_of_the_link_of_the_leader_cause_no_handover() {
+    for caller_count in [0, 4] {
+        let mut cluster = start_cluster(get_seed(), 1);
+        Latencies::start_callers(&mut cluster, caller_count);
+        let report = fetch_group_report(&mut cluster, ROOT_GROUP);
+        let name = cluster.hosts[report.leader.unwrap().0 as usize]
+            .name
+            .clone();
+        for stall_ms in [120, 160, 200, 240] {
+            cluster.run_for(Duration::from_secs(3));
+            for remaining_ms in (0..=stall_ms).rev() {
+                (cluster.network).set_host_delay(&name, Duration::from_millis(remaining_ms));
+                cluster.run_step();
+            }
+        }
+        cluster.run_for(Duration::from_secs(1));
+        let term = fetch_group_report(&mut cluster, ROOT_GROUP).term;
+        assert_eq!(term, report.term, "caller_count={caller_count}");
+    }
+}

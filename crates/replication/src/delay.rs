@@ -12,16 +12,13 @@ use shinglefs_environment::{DelayEstimator, MovingMean};
 use shinglefs_protocol::cluster::DelayCause;
 use tokio::time::{Instant, sleep};
 
-use self::round_trips::SLOW_ROUND_TRIP;
+use self::round_trips::{RECENT_DURATION, SLOW_ROUND_TRIP};
 use crate::context::HostContext;
 
 /// Ten commits of a hard disk, and more than a transfer of leadership takes.
 pub(crate) const SLOW_DELAY: Duration = Duration::from_millis(50);
 /// Equal drives and links differ by less than this factor, whatever their load.
 const SLOW_FACTOR: u32 = 4;
-/// The horizon of a mean that follows the current delay. A single delay of 95 ms raises it to
-/// [`SLOW_ROUND_TRIP`], and a constant one of 25 ms does after 0.4 s.
-const RECENT_DURATION: Duration = Duration::from_millis(500);
 /// How long a node avoids leadership after it was slow. A fault that recurs less often than this
 /// costs a group about 1% of its time.
 const PENALTY_DURATION: Duration = Duration::from_secs(60);

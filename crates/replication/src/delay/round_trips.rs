@@ -9,11 +9,13 @@ use std::time::Duration;
 use shinglefs_environment::MovingMean;
 use tokio::time::Instant;
 
-use crate::delay::RECENT_DURATION;
 use crate::types::ReplicaId;
 
 /// A checkpoint makes about 45 calls in succession on each mount. This delay doubles its time.
 pub(crate) const SLOW_ROUND_TRIP: Duration = Duration::from_millis(15);
+/// The horizon of a mean that follows the current delay. A single delay of 95 ms raises it to
+/// [`SLOW_ROUND_TRIP`], and a constant one of 25 ms does after 0.4 s.
+pub(super) const RECENT_DURATION: Duration = Duration::from_millis(500);
 const USUAL_DURATION: Duration = Duration::from_secs(10);
 /// The next request after a stall is sent and answered within this time.
 const RECOVERY_TIMEOUT: Duration = Duration::from_millis(40);

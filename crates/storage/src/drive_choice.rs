@@ -15,8 +15,13 @@ const RECENT_BIND_DURATION: Duration = Duration::from_secs(1);
 /// A repeated bind gets the same drive until this many other binds have passed.
 const REMEMBERED_BIND_COUNT: usize = 1024;
 
-/// One drive in this many takes a node's staging columns while it is not busy.
-const STAGING_DRIVE_DIVISOR: usize = 6;
+/// One drive in this many takes a node's staging columns. Those drives also serve their share of the
+/// reads, and a sixth of the drives lacks the time for both (journal/time-breakdown.md).
+const STAGING_DRIVE_DIVISOR: usize = 3;
+/// Above this sum of its read and write loads, a staging drive is not preferred.
+const MAX_STAGING_DRIVE_LOAD: f32 = 0.9;
+/// Among drives whose loads are in the same step of this size, empty zones decide.
+const LOAD_STEP: f32 = 0.2;
 
 struct Bind {
     segment: SegmentId,
@@ -36,7 +41,8 @@ impl DriveChooser {
     /// and stream, then the fewest other writers, then the most empty zones.
     ///
     /// Staged flushes interrupt a burst, and a segment is as slow as its slowest drive. So staging columns
-    /// go to the first of `node_drives`, which short-lived bulk segments take last, and thus together.
+    /// go to the least loaded of the first of `node_drives`, which short-lived bulk segments take last, and
+    /// thus together.
     pub fn rank_drives(
         &self,
         request: &BindNodeZone,
@@ -59,16 +65,20 @@ impl DriveChooser {
         let mut drives = request.drives.clone();
         drives.sort_by_cached_key(|&(drive, is_used)| {
             let report = find_report(drive).unwrap_or_default();
+            let load = report.read_load + report.write_load;
             let binds =
                 (self.binds.iter().take_while(is_recent)).filter(|bind| bind.drive == drive);
             (
                 usize::from(is_used) + binds.clone().filter(is_sibling).count(),
                 match request.stream {
-                    Stream::Staging => !staging_drives.contains(&drive) || report.write_load > 0.5,
+                    Stream::Staging => {
+                        !staging_drives.contains(&drive) || load > MAX_STAGING_DRIVE_LOAD
+                    }
                     Stream::Bulk(Lifetime::Short) => staging_drives.contains(&drive),
                     _ => false,
                 },
                 binds.count() + report.write_load.round() as usize,
+                (request.stream == Stream::Staging).then_some((load / LOAD_STEP) as usize),
                 Reverse(report.empty_zone_count),
             )
         });
@@ -83,5 +93,48 @@ impl DriveChooser {
             drive,
             time: Instant::now(),
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shinglefs_protocol::LeaseEpoch;
+    use shinglefs_protocol::drive::AllocationClass;
+
+    use super::*;
+
+    /// Drive I of six has `read_loads[I]`, a write load of 0.25, and more empty zones than drive I + 1.
+    fn choose_staging_drive(read_loads: [f32; 6]) -> DriveId {
+        let drives = Vec::from_iter((0..6).map(DriveId));
+        let request = BindNodeZone {
+            drives: Vec::from_iter(drives.iter().map(|&drive| (drive, false))),
+            segment: SegmentId(1),
+            column: 0,
+            epoch: LeaseEpoch(1),
+            stream: Stream::Staging,
+            class: AllocationClass::Foreground,
+        };
+        let find_report = |DriveId(index)| {
+            Some(DriveReport {
+                read_load: read_loads[index as usize],
+                write_load: 0.25,
+                empty_zone_count: 10 - index as u32,
+                ..DriveReport::default()
+            })
+        };
+        DriveChooser::default().rank_drives(&request, &drives, find_report)[0]
+    }
+
+    #[test]
+    fn staging_column_takes_the_least_loaded_staging_drive_until_all_are_busy() {
+        assert_eq!(choose_staging_drive([0.0; 6]), DriveId(0));
+        assert_eq!(
+            choose_staging_drive([0.6, 0.3, 0.0, 0.0, 0.0, 0.0]),
+            DriveId(1)
+        );
+        assert_eq!(
+            choose_staging_drive([0.7, 0.8, 0.6, 0.6, 0.1, 0.6]),
+            DriveId(4)
+        );
     }
 }

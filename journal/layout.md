@@ -51,7 +51,7 @@ The cost is 2,500 more lines in `metadata`, a ninth, mostly of imports, accessor
 
 ## Import cycles
 
-The first guess was that `fuse` and `client` would need a redesign. An ordering of their files that minimizes upward imports left only 22 and 18 of those. Most were a constant or a type in the file of its first user, or a state type in the file of its `impl Client`. Only two needed a trait: `LoopbackTarget` and `StoreOwner`.
+The first guess was that `fuse` and `client` would need a redesign. An ordering of their files that minimizes upward imports left only 22 and 18 of those. Most were a constant or a type in the file of its first user, or a state type in the file of its `impl Client`. Only two needed a trait: `LoopbackTarget` and `MmapWriteOwner`.
 
 `client/src/write` and its two subdirectories still form a cycle, and the check counts them as one directory. A file's buffered writes and its leases are one state machine under one lock. Flattening them would satisfy the check, but would open their private fields to all of `write`.
 

@@ -6,7 +6,7 @@ use futures::future::BoxFuture;
 use shinglefs_protocol::Result;
 
 use crate::open_inodes::OpenInode;
-use crate::write::{FileBuffer, StoreOwner};
+use crate::write::{FileBuffer, MmapWriteOwner};
 use crate::{File, WritePosition};
 
 impl File {
@@ -46,8 +46,8 @@ impl OpenInode {
     }
 }
 
-impl StoreOwner for OpenInode {
-    fn retry_stores(self: Arc<Self>, buffer: &FileBuffer) -> BoxFuture<'_, Result<()>> {
+impl MmapWriteOwner for OpenInode {
+    fn retry_mmap_writes(self: Arc<Self>, buffer: &FileBuffer) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move { self.flush_with_stores(buffer).await })
     }
 }

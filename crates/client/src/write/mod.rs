@@ -40,7 +40,7 @@ pub use dropped_writes::ErrorReport;
 use file_state::FileState;
 pub(crate) use file_state::charges::WriteCharge;
 pub(crate) use file_state::stores::{ConflictingChunk, PagePart, Stores};
-pub(crate) use leases::StoreOwner;
+pub(crate) use leases::MmapWriteOwner;
 pub use leases::{PageInvalidator, RangeLease, RecordLease};
 pub use required_locks::LockRequirement;
 use shard_buffer::ShardBuffer;

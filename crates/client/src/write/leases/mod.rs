@@ -56,9 +56,9 @@ pub trait PageInvalidator: Send + Sync {
 }
 
 /// The open inode that can merge the rejected mmap writes of a file again.
-pub(crate) trait StoreOwner: Send + Sync {
+pub(crate) trait MmapWriteOwner: Send + Sync {
     /// Flushes `buffer` together with them.
-    fn retry_stores(self: Arc<Self>, buffer: &FileBuffer) -> BoxFuture<'_, Result<()>>;
+    fn retry_mmap_writes(self: Arc<Self>, buffer: &FileBuffer) -> BoxFuture<'_, Result<()>>;
 }
 
 /// The leases of one file, from its first writable handle until it is closed and committed.
@@ -71,7 +71,7 @@ pub(super) struct FileLeases {
     is_registered: bool,
     /// Those of the latest grant.
     attributes: Option<Attributes>,
-    page_owner: Option<(Weak<dyn PageInvalidator>, Weak<dyn StoreOwner>)>,
+    page_owner: Option<(Weak<dyn PageInvalidator>, Weak<dyn MmapWriteOwner>)>,
     /// Another mount has replaced these bytes while pages with them were cached without a lease.
     stale_ranges: RangeSet<u64>,
     /// Those of the rename that is expected after the last commit of a new file.

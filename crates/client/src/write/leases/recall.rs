@@ -237,7 +237,7 @@ impl FileBuffer {
         });
         if has_refused_stores && let Some(inode) = inode.upgrade() {
             // After a failure, only the stores to the recalled bytes are dropped.
-            let _ = inode.retry_stores(self).await;
+            let _ = inode.retry_mmap_writes(self).await;
         }
     }
 

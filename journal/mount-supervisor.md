@@ -89,6 +89,26 @@ The following are development builds of 7756ee70 or its predecessors, on a host 
 | Linux 6.1 and 6.12 under qemu, `worker_kill_test` | 10 kills each under three writers; no caller hung. 6.1 refuses the upgrade in place |
 | `perf record` of a worker, under loops of `open`, of creations, and of 100-byte writes | The functions of the records have 0.4 to 0.6% of its samples. MessagePack, which the RPCs use too, has up to 3.1% |
 
+### The pauses above 1 s
+
+In a further run of `worker-upgrades`, with 100 upgrades at a load of 90, 48 of 82,503 calls took over 0.8 s, and the longest 1.87 s. Nearly each group of them began with the rename of a directory. That holds the kernel's rename mutex and its parents' locks, for which the other calls waited.
+
+| Renames of directories | Count | Over 0.3 s | Longest |
+|---|---|---|---|
+| Near no upgrade | 148 | 0 | Under 0.3 s |
+| Near only another mount's | 429 | 26 | Under 0.9 s |
+| Near one of their own mount | 159 | 30 | 1.87 s |
+
+So an upgrade also delayed other mounts. The old worker's leases belong to its mount id and outlived its session, and a shard waits up to 470 ms for a silent holder of a directory's lease.
+`ReplaceSessions` now acknowledges all recalls of the predecessors. Two development builds then ran that scenario at the same time, at a load of 110 to 130; the second also has the later changes of other components.
+
+| | Calls | Over 0.8 s | Over 1 s | Longest | Directory renames over 0.3 s: near another mount's upgrade; near their own |
+|---|---|---|---|---|---|
+| Before | 77,881 | 58 | 29 | 2.02 s | 35; 48 |
+| After | 77,810 | 14 | 7 | 1.30 s | 8; 32 |
+
+So the target of 1 s is still missed under that load. The rest was not traced. The guess is the pause itself, plus the 0.5 s that a lookup of a moved directory can wait for a lock.
+
 ## What remains
 
 - The FUSE threads of a worker share one device, where each had a clone. That shares the lock of the kernel's list of unanswered requests.

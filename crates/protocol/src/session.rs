@@ -126,7 +126,7 @@ pub struct OpenSession {
 pub struct ReplaceSessions {
     pub shard: ShardId,
     pub mount_id: u64,
-    /// Their mount ids.
+    /// Their mount ids. Neither they nor the kernel may still use one of their leases of names or attributes.
     pub predecessor_ids: Vec<u64>,
     /// The shard keeps them, also without a link, until the new session has listed its handles.
     pub open_inodes: Vec<InodeId>,

@@ -81,6 +81,7 @@ impl SessionService {
         let (mount_id, predecessor_ids) = (request.mount_id, request.predecessor_ids);
         (predecessor_ids.iter().chain([&mount_id]))
             .try_for_each(|id| self.refuse_evicted_mount(*id))?;
+        self.context.leases.release_holders(&predecessor_ids);
         for inode in request.open_inodes {
             self.context
                 .soft_state

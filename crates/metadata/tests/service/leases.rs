@@ -218,6 +218,25 @@ async fn silent_holder_delays_a_change_only_until_its_renewal_ends() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replaced_holder_delays_no_change() {
+    let cluster = TestCluster::start(2).await;
+    let mount = cluster.create_mount("mount").await;
+    for (index, (shard, change)) in list_cases().enumerate() {
+        let [holder_name, successor_name] = ["old", "new"].map(|name| format!("{name}-{index}"));
+        let holder = cluster.create_mount(&holder_name).await;
+        let successor = cluster.create_mount(&successor_name).await;
+        let tree = Tree::create(&cluster, &mount, shard).await;
+        tree.lease_facts(&holder).await;
+        cluster.network.isolate_host(&holder_name);
+        let (_, replacements) = (successor.sessions)
+            .replace_sessions(&[holder.sessions.mount_id()], &Default::default());
+        join_all(replacements.into_values()).await;
+        let duration = tree.apply_change(&mount, change).await;
+        assert!(duration < RENEWAL_DURATION / 5, "{duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn idle_holder_delays_nothing_and_keeps_its_unchanged_leases() {
     let cluster = TestCluster::start(3).await;
     let (mount, holder) = (

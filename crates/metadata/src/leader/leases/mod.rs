@@ -112,6 +112,11 @@ impl Leases {
         self.table.lock().list_recalls(holder)
     }
 
+    /// See [`LeaseTable::release_holders`].
+    pub fn release_holders(&self, mount_ids: &[u64]) {
+        self.table.lock().release_holders(mount_ids);
+    }
+
     /// See [`LeaseTable::end_seal_leases`].
     pub fn end_seal_leases(&self, has_session: impl Fn(u64) -> bool) {
         self.table.lock().end_seal_leases(has_session);

@@ -273,6 +273,13 @@ impl LeaseTable {
         }
     }
 
+    /// Acknowledges all present and later recalls of `mount_ids`, whose processes have ended.
+    pub fn release_holders(&self, mount_ids: &[u64]) {
+        for holder in mount_ids.iter().filter_map(|id| self.holders.get(id)) {
+            raise_count(&holder.acknowledged_count, u64::MAX);
+        }
+    }
+
     /// Ends the recalled leases of [`CacheKey::SEALS`] whose holders are silent and have no session.
     pub fn end_seal_leases(&mut self, has_session: impl Fn(u64) -> bool) {
         let (now, record) = (Instant::now(), self.records.get_mut(&CacheKey::SEALS));

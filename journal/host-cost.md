@@ -87,6 +87,20 @@ A saved byte crosses the memory bus about 7 times: out of the application, into 
 At 5 GB/s that is 35 GB/s, over half of what one of these machines moves. The kernel's calls and the cipher alone are 48% of the save, or 0.65 to 0.85 s/GB. So 1.0 s/GB leaves room for one pass in user space, and there are three.
 That needs the fused pass which sends each tile to ten connections while it is in the cache. It was not built; the local changes above gained under 10% each.
 
+### Two bounds on that design
+
+A release build of 3efab005 on Ice Lake, at a load of 95: 8 ranks of 160 MiB, 10 drives without timing. These are the worker's CPU s/GB in four warm runs each, on two new clusters, in turn.
+
+| Variant | Save: user; kernel | Restore: user; kernel |
+|---|---|---|
+| Defaults | 1.00-1.27; 0.92-1.60 | 0.71-0.83; 0.83-1.08 |
+| No encryption, which removes the cipher and the copies of TLS | 0.67-0.75; 0.97-1.39 | 0.30-0.41; 0.92-1.40 |
+| Stripes of 2 MiB and buffers of 16 and 32 MiB, to stay in the cache | 1.43-1.48; 1.03-1.17 | 0.88-1.08; 0.77-0.94 |
+
+So on this machine the kernel alone takes the whole target, and no change in user space reaches it. A save spends 12% of its samples in the FUSE request and 24% in the socket, of which 9 points zero its pages. A restore spends 28% in the FUSE reply and 16% in the socket.
+Page faults and purges are 4 to 5% once the worker is warm. The guess that small stripes would save memory passes was wrong here, where other processes share the cache: the user time rose by a third.
+What is left to try removes kernel copies: `MSG_ZEROCOPY`, which loopback cannot show because it copies anyway, and `splice` for FUSE, whose pages the hash and the cipher could not read.
+
 ## DLIO
 
 `scripts/peers/measure_dlio.py` has not yet run on both filesystems on one idle host. CephFS probably timed out because its OSDs were nearly full.

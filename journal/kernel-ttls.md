@@ -65,7 +65,7 @@ That costs a sealed tree the difference between the second and fourth row [below
 
 ## A new worker
 
-The leases of names and attributes belong to a mount id and not to a session, so `ReplaceSessions` ends none. Each TTL has a record in shared memory until it has ended. A successor invalidates those attributes, and gates those names.
+Each TTL has a record in shared memory until it has ended. A successor invalidates those attributes, and gates those names. Only then does its `ReplaceSessions` [end the predecessors' leases](mount-supervisor.md#the-pauses-above-1-s).
 
 ## Figures
 
@@ -84,6 +84,31 @@ So the setting halves the time, and none reaches T14's 1.3 times. About ten requ
 
 Without any TTL (7d834c5e), on an idle host with HDD timing, pip's environment took 10.3 and 10.6 s cold, 8.0 and 16.3 s warm, and 1.1 and 1.2 s locally. uv's took 11.3 and 16.5 s cold, and 9.1 and 12.4 s warm.
 So the requests, and not the drives, are most of a cold start. That comparison's runs with TTLs had more steps, exceeded its timeout and gave no figures.
+
+## What stands in the way of T14
+
+The kernel's tracepoints counted these requests for one warm import of an unsealed environment, with a release build of 3efab005 at a load of 85. The machine has no instruction counters.
+
+| Request | Count | Fastest tenth; median, µs |
+|---|---|---|
+| `GETATTR`, mostly of a path's directories | 57,088 | 16; 31 |
+| `LOOKUP`; it rises as the run slows, because a name's TTL is 16 ms | 13,700 | 24; 54 |
+| `OPEN`, `FLUSH`, `RELEASE` | 953 each | 58; 83 for the open |
+| `IOCTL`, from Python's `isatty` | 808 | 17; 28 |
+| `OPENDIR`, `READDIR`, `RELEASEDIR`; `READ` | 400; 12 | |
+
+The target leaves 0.35 s above the 1.15 s of an idle local disk, or 4.7 µs for each request. A minimal FUSE server in C, which answers from constants, took 3 to 6 µs when the kernel kept it on its caller's CPU.
+The worker, with its poll, took 13 to 16 µs on one CPU. So no work on the worker reaches the target at this depth, and only fewer requests would.
+
+| Attempt | Result |
+|---|---|
+| [No polling on a contended CPU](small-operations.md#polling-on-a-busy-host) | Kept: a quarter less time and a third less CPU time on a saturated host |
+| One FUSE thread for a serial caller, so that no second one is woken | In the minimal server, 3.9 to 5.8 µs against 4.2 to 6.5. Not built |
+| A synchronous path for the `GETATTR` of a leased directory | Not built. All user code is a third of the worker's samples, and no function exceeds 3%. It would repeat the rules of four modules |
+| Attribute TTLs | They remove two thirds of the requests, and [are not exact](#attributes-are-not-cached-by-default) |
+| No `default_permissions` | By the kernel's source, a cached name then needs no request, and each call but an `O_PATH` open still ends in one, which could be the gate. But the mount would check all permissions itself, without the groups and capabilities of an unknown caller, and `FUSE_POSIX_ACL` forces that option. Not built |
+
+A cold start adds [about 210 drive commands and 3 s](small-file-neighbors.md), one after the other, because Python names each file only after it has run the previous one.
 
 ## Tests without their mechanism
 

@@ -79,6 +79,30 @@ Four of the eight are `GETATTR`s. A kernel TTL starts when the caller resumes, s
 
 32 ranks on four mounts that import torch at once send 43,000 shard requests in 7 s, and take 2.0 CPU s on the busiest node. 512 ranks were not run.
 
+## Polling on a busy host
+
+The poll was measured on idle cores. On a busy host, the kernel often runs the caller and a FUSE thread on one CPU in turn, and then a poll only adds to the path. In a minimal FUSE server with eight threads, at loads of 54 and 88 on 32 cores, the medians of six runs (three for the last row) were:
+
+| After a reply | µs for each `GETATTR` |
+|---|---|
+| Sleep in `read` | 4.2 to 6.5 |
+| Poll and yield for 150 µs | 6.4 to 18.8 |
+| The same, but no poll for 256 requests once the thread has been preempted during one | 4.1 to 6.6 |
+
+A third series, at a load of 90, had only 6.5 µs with the poll. A poll without the yield took 20 µs with one thread. The mount now follows the last row. A poller that keeps its CPU behaves as before.
+
+Three mounts of one development build then ran the warm import of [kernel-ttls.md](kernel-ttls.md#figures) at the same time, six times, at a load of 620 to 710:
+
+| Mount | Seconds | The worker's CPU seconds |
+|---|---|---|
+| Always polls | 25.6, 33.6, 37.0, 32.4, 36.3, 36.3 | 9.8, 11.4, 12.7, 11.2, 12.9, 12.6 |
+| With the backoff | 26.1, 21.8, 29.2, 22.8, 28.8, 26.2 | 8.1, 6.6, 8.7, 6.5, 8.4, 7.4 |
+| Never polls | 26.5, 20.7, 22.8, 26.4, 24.1, 27.6 | 8.1, 6.3, 6.5, 7.7, 6.9, 8.0 |
+
+Three earlier pairs ran in turn while the load moved from 38 to 500, and show no gain in time: 14.9, 21.6 and 8.0 s with the poll, and 12.3, 11.7 and 14.9 s with the backoff. Their CPU times were 7.7, 8.9 and 5.3 against 5.6, 6.3 and 5.3 s.
+
+It should not change the rates of T11, whose 16 processes interleave their requests and so rarely cause a poll; they were not measured again. Each of their calls pays one `GETATTR` for each directory of its path, which [exactness needs](kernel-ttls.md#attributes-are-not-cached-by-default), and a change also [the serial path through Raft](latency-floors.md).
+
 ## Real programs and small operations
 
 Every program runs at least as fast as on CephFS; rsync ties. Those that change many small files one at a time

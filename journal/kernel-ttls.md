@@ -108,6 +108,16 @@ The worker, with its poll, took 13 to 16 µs on one CPU. So no work on the worke
 | Attribute TTLs | They remove two thirds of the requests, and [are not exact](#attributes-are-not-cached-by-default) |
 | No `default_permissions` | By the kernel's source, a cached name then needs no request, and each call but an `O_PATH` open still ends in one, which could be the gate. But the mount would check all permissions itself, without the groups and capabilities of an unknown caller, and `FUSE_POSIX_ACL` forces that option. Not built |
 
+On an idle virtual machine (EPYC), `bench job-start` of 45bad60f with HDD timing on 8 cores took 1.60 s locally, 8.02 s warm with 59,208 requests, 6.66 s warm and sealed, and 12.58 s cold. That is one run, before the backoff.
+With its 32 vCPUs idle, the minimal server took these medians in three runs, in µs for each request:
+
+| Threads | Sleeps in `read` | Polls | Polls with the backoff | Pinned to one CPU with its caller |
+|---|---|---|---|---|
+| 8 | 19.2 to 19.9 | 28.3 to 30.3 | 18.0 to 19.1 | |
+| 1 | 69.9 to 77.6 | 19.8 to 24.3 | 17.1 to 22.6 | 6.8 to 7.2 |
+
+So the wake-up of an idle vCPU is the largest cost there, and even that server would take 1.7 times the local time. A mount cannot pin its callers. FUSE over `io_uring` has a queue for each CPU and is the next thing to try; it is off by default in the kernel.
+
 A cold start adds [about 210 drive commands and 3 s](small-file-neighbors.md), one after the other, because Python names each file only after it has run the previous one.
 
 ## Tests without their mechanism

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use shinglefs_client::Client;
 use shinglefs_protocol::cluster::ClusterStatus;
 use shinglefs_protocol::drive::IoClass;
@@ -290,25 +290,10 @@ fn available_bytes_exclude_the_segments_of_idle_shards() {
     );
 }
 
-#[test]
-fn node_with_many_drives_runs_two_copies_at_once() {
-    const ZONE_BYTES: usize = 256 << 10;
-    let mut options = ClusterOptions {
-        node_count: 11,
-        data_drives_per_node: 10,
-        shard_count: 1,
-        data_drive_timing: Some(TimingModel::for_hard_disk(1024)),
-        adjust_node_options: |options| options.maintenance.cleaner_memory_bytes = 3 * ZONE_BYTES,
-        ..ClusterOptions::default()
-    };
-    options.data_geometry.zone_size_bytes = ZONE_BYTES as u64;
-    let mut cluster = Cluster::start(6, options);
-    // Its host has the role that a planner needs.
-    cluster.kill_process(10);
-    cluster.run_for(Duration::from_secs(3));
-    let lengths = [32 * ZONE_BYTES];
-    write_files(&mut cluster, &lengths);
-    let mut victims = list_live_segments(&mut cluster);
+/// Copies the two fullest segments on the first node, and returns the seconds of each. The process of
+/// host 10 has been killed.
+fn copy_two_segments(cluster: &mut Cluster) -> Vec<f64> {
+    let mut victims = list_live_segments(cluster);
     victims.sort_by_key(|segment| Reverse(segment.live_bytes));
     victims.truncate(2);
     let task = cluster.start_client(10, async move |client| {
@@ -329,9 +314,54 @@ fn node_with_many_drives_runs_two_copies_at_once() {
         });
         join_all(copies).await
     });
-    let durations = cluster.wait_for_task("two copies", task);
+    cluster.wait_for_task("two copies", task)
+}
+
+#[test]
+fn node_with_many_drives_runs_two_copies_at_once() {
+    const ZONE_BYTES: usize = 256 << 10;
+    let mut options = ClusterOptions {
+        node_count: 11,
+        data_drives_per_node: 10,
+        shard_count: 1,
+        data_drive_timing: Some(TimingModel::for_hard_disk(1024)),
+        adjust_node_options: |options| options.maintenance.cleaner_memory_bytes = 3 * ZONE_BYTES,
+        ..ClusterOptions::default()
+    };
+    options.data_geometry.zone_size_bytes = ZONE_BYTES as u64;
+    let mut cluster = Cluster::start(6, options);
+    // Its host has the role that a planner needs.
+    cluster.kill_process(10);
+    cluster.run_for(Duration::from_secs(3));
+    let lengths = [32 * ZONE_BYTES];
+    write_files(&mut cluster, &lengths);
+    let durations = copy_two_segments(&mut cluster);
     // In sequence, one copy would end after half the time of the other.
     let ratio = durations[0] / durations[1];
     assert!((0.7..1.4).contains(&ratio), "durations={durations:?}");
     verify_files(&mut cluster, &lengths);
+}
+
+#[test]
+fn full_destination_stays_open_until_the_last_commit_of_a_copy() {
+    let mut options = ClusterOptions {
+        node_count: 11,
+        shard_count: 1,
+        ..ClusterOptions::default()
+    };
+    options.data_geometry.zone_size_bytes = 64 << 10;
+    let mut cluster = Cluster::start(6, options);
+    cluster.kill_process(10);
+    cluster.run_for(Duration::from_secs(3));
+    // A segment then has the extents for four commits.
+    cluster.run_on_client(0, async |client| {
+        let paths = Vec::from_iter((0..4000).map(|index| create_path(InodeId::ROOT, index)));
+        let writes = (paths.iter()).map(|path| write_file(&client, path, &[1; 300]));
+        try_join_all(writes).await.unwrap();
+    });
+    let latency = Duration::from_millis(30);
+    cluster.network.set_latency(latency..=latency);
+    let commit_count = cluster.observer.get_event_count("RelocateExtents");
+    copy_two_segments(&mut cluster);
+    assert!(cluster.observer.get_event_count("RelocateExtents") >= commit_count + 6);
 }

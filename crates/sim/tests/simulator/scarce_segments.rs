@@ -12,12 +12,13 @@ use shinglefs_sim::files::{
     create_directory_on, create_path, generate_content, read_file, remove_path, write_file,
 };
 use shinglefs_sim::{Cluster, ClusterOptions};
-use shinglefs_zone::DeviceGeometry;
+use shinglefs_zone::{DeviceGeometry, TimingModel};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{wait_for_status, write_files};
 
 const NODE_COUNT: usize = 14;
+const SPACE_WARNING: &str = "a write is waiting for a segment";
 
 fn start_cluster(seed: u64) -> Cluster {
     let options = ClusterOptions {
@@ -148,4 +149,50 @@ fn uncommitted_stripes_do_not_keep_the_open_zones_that_their_writer_needs() {
     for segment in segments {
         assert_eq!(segment.state, SegmentState::Shared);
     }
+}
+
+#[test]
+fn uncommitted_stripes_do_not_keep_the_space_that_their_writer_needs() {
+    let mut options = ClusterOptions::default();
+    options.data_geometry.zone_count = 16;
+    options.data_geometry.zone_size_bytes = 64 << 10;
+    let mut cluster = Cluster::start(1, options);
+    cluster.run_on_client(0, async |client| {
+        let segment_bytes = client
+            .cluster()
+            .get_map()
+            .parameters
+            .max_segment_payload_bytes();
+        let writer = SegmentWriter::new(Sessions::new(client.cluster().clone()));
+        let (stream, mut written) = (Stream::Bulk(Lifetime::Long), Vec::new());
+        // The drives hold 19 segments.
+        for _ in 0..22 {
+            let pieces = vec![vec![1; segment_bytes as usize].into()];
+            let write = writer.write_pieces(ShardId(0), stream, IoClass::Write, pieces);
+            written.push(write.await.unwrap());
+        }
+    });
+    assert!(cluster.observer.get_event_count(SPACE_WARNING) > 0);
+}
+
+#[test]
+fn wait_for_busy_drives_logs_no_lack_of_space() {
+    let mut options = ClusterOptions {
+        client_count: 8,
+        data_drive_timing: Some(TimingModel::for_hard_disk(4096)),
+        ..ClusterOptions::default()
+    };
+    options.data_geometry.zone_size_bytes = 256 << 10;
+    let mut cluster = Cluster::start(1, options);
+    let tasks = Vec::from_iter((0..8).map(|index| {
+        cluster.spawn_on_client(index, async move |client| {
+            let (path, start_time) = (create_path(InodeId::ROOT, index), Instant::now());
+            write_file(&client, &path, &[1; 300_000]).await.unwrap();
+            start_time.elapsed()
+        })
+    }));
+    let durations = (tasks.into_iter()).map(|task| cluster.wait_for_task("a writer", task));
+    let max_duration = durations.max().unwrap();
+    assert!(max_duration > Duration::from_secs(5), "{max_duration:?}");
+    assert_eq!(cluster.observer.get_event_count(SPACE_WARNING), 0);
 }

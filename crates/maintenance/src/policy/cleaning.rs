@@ -7,8 +7,8 @@ use shinglefs_protocol::segment::{Lifetime, OLDEST_GENERATION, Stream};
 use super::layout::PADDING_DIVISOR;
 
 /// Three further generations halve the copies under skewed churn, but keep three more segments of each
-/// shard open. With fewer free segments per shard, their tails would take over a tenth of the free space.
-const MIN_GENERATIONAL_FREE_SEGMENT_COUNT: u64 = 16;
+/// shard open. With fewer free segments per shard, writers need those tails while two nodes are slow.
+const MIN_GENERATIONAL_FREE_SEGMENT_COUNT: u64 = 48;
 /// A copy reads from ten drives while it writes to ten.
 const DRIVES_PER_TASK: usize = 20;
 /// Urgent victims double the cleaning tasks, and as many conversions run beside them.
@@ -148,7 +148,7 @@ mod tests {
 
     #[test]
     fn generation_saturates_at_oldest() {
-        assert_eq!(select_generation(Stream::Staging, 16), 0);
+        assert_eq!(select_generation(Stream::Staging, 48), 0);
         assert_eq!(select_generation(Stream::Survivor(0), 64), 1);
         assert_eq!(
             select_generation(Stream::Survivor(255), 64),
@@ -158,8 +158,8 @@ mod tests {
 
     #[test]
     fn survivors_share_one_generation_in_little_free_space() {
-        assert_eq!(select_generation(Stream::Staging, 15), OLDEST_GENERATION);
-        assert_eq!(select_generation(Stream::Bulk(Lifetime::Short), 15), 0);
+        assert_eq!(select_generation(Stream::Staging, 47), OLDEST_GENERATION);
+        assert_eq!(select_generation(Stream::Bulk(Lifetime::Short), 47), 0);
     }
 
     #[test]

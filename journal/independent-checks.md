@@ -89,3 +89,37 @@ Once, `statfs` showed no free space 10 s after 12 MiB had been deleted on a full
 ## Not checked
 
 Other kernels, an upgrade between two different builds, revoked credentials, fair sharing, and every target of time.
+
+## Mechanisms that those checks had left out
+
+Another model, which wrote none of the code, tested these on real processes at load averages of 60 to 700. The build is 3efab005 unless a row names another. Each figure is from one run, and the scripts are not in the repository.
+The runs with timed drives had 12 nodes of one drive at `scale = 16`, and compared every byte that they read.
+
+| Mechanism | Load and faults | Result |
+|---|---|---|
+| Equal shares | 240 and 60 threads read random blocks | 395 and 384 calls/s. Beside two killed leaders 169 and 155, two paused nodes 135 and 142, and two slow ones 177 and 163 |
+| Weights of 1 and 4 | 240 and 120 threads | 171 and 539 calls/s; 79 and 223 beside killed leaders |
+| `--iops 100`; `--bandwidth` of 8 files/s | Three mounts | 99 and 8.1. In the 10 s after the leaders' death 139 and 10.1, and 127 across four upgrades of workers |
+| A reader beside a writer | 60 threads each; the reader samples 24 open files | **K571:** the reader kept 86% of its rate, and the writer 6%. The time of a thread's other files counted as a pause, which gave it the weight of a paced user. On 80136906 they keep 50 and 26% |
+| Two writers | 60 and 15 threads write and sync 512 KiB | 47 and 28 files/s on separate mounts. **On one mount 63 and 16**, in proportion to the threads |
+| Paced readers | Eight beside 200 unpaced ones of the same user, then two paused nodes | Their whole pace in each 10 s, on both builds. The longest unpaced call took 15.8 s, and 9.5 s on 80136906 |
+| Hedges of reads | 240 threads saturate healthy drives | 1.23 to 1.37 reads of a drive for each call, against 1.11 without a queue. No read failed beside paused or 50 times slower nodes |
+| Repair's cap of 60% | One dead drive | At most 58% of any drive in 10 s. The survivors moved 93 to 102 MiB each |
+| `repair_bytes_per_second = 1MB` | The same | At most 0.79 MB/s. In the windows with a second, paused node, repair took up to 80% and 1.4 MB/s; segments that lack two columns have no budget |
+| Several copies on one node | Ten drives per node, 86% full; the [history check](final-check.md) with 24 faults | No violation and no `ENOSPC`. No node had over 102 MiB of anonymous memory |
+| The relay's wait for a handshake | 15 new workers behind 15% loss, blocked leaders, or both | None of 90 files failed, and the slowest took 1.6 s. A new worker has seen no loss yet, so it still took about three false relays, each for under a second |
+| Resumed segments | 14 kills and power cuts of one or two nodes, 211 resumptions | 542 files were right without each of six pairs of nodes, and a scrub found no wrong parity. `wrong_parity_is_repaired_when_its_segment_is_resumed` is new, and fails without b93821db |
+
+### Credit for whole segments
+
+On 12 drives of 64 zones, two writers for each shard and one more wrote until `ENOSPC`, and then closed their files. A sixth of the files was deleted, and the fill repeated twice.
+
+| Shards | Faults | Fill | Longest `write`; `close` |
+|---|---|---|---|
+| 4 | None | 95 to 96% | 17 s; 17 s |
+| 8 | None | 95% | 27 s; 22 s |
+| 8 | Two nodes restart every 8 s | 93 to 95% | 71 s; 48 s |
+| 12 | None | 95 to 96% | **K413:** in the third fill, a `write` still waited after 115 s, with no byte available and 12 empty zones. One run of 80136906 passed, with 40 s; 24 s |
+| 4; 8 | One node down | 88%; 87% | **K415:** calls, `close` among them, still waited after 166 s, although 34 MiB or more were available. The same on 80136906 |
+
+No finished fill had a wrong byte or an error other than `ENOSPC` from `write`.

@@ -83,3 +83,8 @@ The checker found no violation and no error in 246,240 operations; the longest t
 
 A mount that dies leaves gaps in segments that other mounts share. So three storage nodes also ran a mount, which replaced one file by `fsync` and `rename` and lost power with its node.
 After each of 26 restarts, that file was complete, and was the last acknowledged version or the next one. The control without flushes was not repeated.
+
+## Range leases, commit marks and resumed segments
+
+No real power loss has run since release 2004859. Commit marks, the rejoin without a timeout, resumed segments, credit and clones have all added writes whose flush matters.
+The question is whether each of them is on the disk before its acknowledgement, which a kill on one machine cannot show. It needs twelve storage machines, so that 8+2 can be rebuilt, and two for the mounts.

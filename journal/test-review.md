@@ -183,3 +183,16 @@ The same reviewer read these later changes.
 
 Three scenarios of `errors/` created a file, reopened it and wrote to it, and then paused the mount. In 6 of 24 runs the write had committed within 20 ms, under its lock and so correctly.
 With the file created on another mount, 24 of 24 runs kept it buffered. The assertions are unchanged.
+
+## Three fixes that their finder wrote
+
+A model-run review at 3efab005, by a reviewer who wrote none of the changes.
+
+| Change | Verdict |
+|---|---|
+| b7639935, the fix of K480 | Sound. A range counts as local only if this mount has committed it under the extent's own, latest version, and both of its bounds err toward dropping a page. Only read |
+| 591ad3dc, the fix of K482 | **Incomplete.** It kept the refills in a queue of 256, so 256 further fills of the file brought the lost write back. That is [K570](bugs/K570-many-fills-displace-refill.md); its reproducer failed at once, and passes on 45bad60f. A random load of writes, stores and fills did not find it in 60 s |
+| 75fc9c81, the fix of K483 | Sound. The condition uses only replicated state, and a join before the expiry has no later version than the holder's. Only read |
+| `test_scenarios.py` since ee7e6dfa | As strict. All 557 scripts moved, the 26 markers are still on the first line, where alone they count, and each slow script exists. A marked script now needs one of its ids in the manual |
+| edb01712 | Stricter: it counts more wasted reads against the same limits. Its time limits no longer include the `close` of a read-only file |
+| K140's `locked_pid_file_leaves_writes_buffered` | Stricter. Any commit now fails it, where 3,000 fast ones could pass in 3 s, and the pid file has the size of a database page. It has 300 writes, so it would miss a commit that comes only after 2.4 MB. Only read |

@@ -220,4 +220,4 @@ They ran on a build just before 8f5a3cba, and the run was then stopped. Five fai
 |---|---|---|
 | 10200006 | A resumed segment copied parity with a flipped bit under a valid CRC (I2) | Fixed: that column is computed. The seed passes, and has no directed test |
 | 10200095, 10200313, 10200449 | One zone is never freed. In the first two, a node rereads two unreadable blocks every 5 s, by their size and interval those of its commit marks | Fixed (K416, [lost-state.md](lost-state.md#unreadable-marks)). The three seeds pass |
-| 10200465 | After 37 s of silence, a locked writer gets `WriteConflict`, where the model permits only an expired session | The model was too narrow. Seeds 10300004 and 10300129 of 3efab005 showed the same; in the first, the host's sessions had expired during the call. That is the documented drop of writes after a cut-off of 30 s, and the model now permits it under the same condition as an expired session |
+| 10200465 | After 37 s of silence, a locked writer gets `WriteConflict`, where the model permits only an expired session | The model was too narrow. Seeds 10300004 and 10300129 of 3efab005 showed the same; in the first, the host's sessions had expired during the call. That is the documented drop of writes after a cut-off of 30 s, and the model now permits it for the locked file, after a session has expired. A first version permitted it in all workloads, which a review found to hide a false conflict on a file with one writer |

@@ -43,10 +43,8 @@ impl Conditions {
         list_segment_nodes: impl Fn(SegmentId) -> BTreeSet<usize>,
     ) -> (&'static str, bool) {
         match error {
-            // An unlinked file ends with the session that held it open, and so do the leases and locks
-            // that keep other hosts from changing the bytes of its buffered writes.
-            Error::SessionExpired { .. }
-            | Error::File(FileError::StaleInode | FileError::WriteConflict) => (
+            // An unlinked file ends with the session that held it open.
+            Error::SessionExpired { .. } | Error::File(FileError::StaleInode) => (
                 "application error: session expired",
                 self.may_have_expired(host_index, start_ms),
             ),
@@ -101,6 +99,12 @@ impl Model {
 }
 
 impl Application {
+    /// A lock ends with its session, and another host may then change the bytes of the buffered writes.
+    pub(super) fn is_lost_lock_conflict(&self, start_ms: u64, error: &Error) -> bool {
+        *error == FileError::WriteConflict.into()
+            && (self.model.conditions.lock()).may_have_expired(self.host_index, start_ms)
+    }
+
     /// Panics unless the conditions permit `error` in an operation that began at `start_ms`.
     pub(super) async fn check_error(&self, operation: &str, start_ms: u64, error: &Error) {
         let (model, usage) = (&self.model, self.client.cluster().get_usage());
@@ -148,9 +152,6 @@ mod tests {
             (1, 99, FileError::StaleInode.into(), true),
             (1, 100, FileError::StaleInode.into(), false),
             (2, 99, FileError::StaleInode.into(), false),
-            (1, 99, FileError::WriteConflict.into(), true),
-            (1, 100, FileError::WriteConflict.into(), false),
-            (2, 99, FileError::WriteConflict.into(), false),
             (1, 199, create_read_error(0), true),
             (1, 200, create_read_error(0), false),
             (1, 199, create_read_error(1), false),

@@ -234,6 +234,9 @@ impl Application {
             };
             match tokio::time::timeout(timeout, operation).await {
                 Ok(Ok(())) => self.model.observer.count_event("application operation"),
+                Ok(Err(error))
+                    if kind == Some(WorkloadKind::LockedFile)
+                        && self.is_lost_lock_conflict(start_ms, &error) => {}
                 Ok(Err(error)) => {
                     self.check_error(&format!("workload {kind:?}"), start_ms, &error)
                         .await
@@ -254,7 +257,10 @@ impl Application {
         if !(self.model.profile.workloads).contains(&WorkloadKind::MappedFile) {
             result = verify_credit(result);
         }
-        if let Err(error) = result {
+        let has_locks = (self.model.profile.workloads).contains(&WorkloadKind::LockedFile);
+        if let Err(error) = result
+            && !(has_locks && self.is_lost_lock_conflict(start_ms, &error))
+        {
             self.check_error("closing the client", start_ms, &error)
                 .await;
         }

@@ -50,6 +50,32 @@ T16 is missed twice: by the slowest reader beside samples, and by the checkpoint
 - **One virtual start tag would do for a user that is overdue.** A burst had moved it far ahead, and a read at weight 1 waited 12.8 s. The overdue tag now has its own sequence.
 - **The user with the least service should get the burst.** A sustained writer's allowance returned while another user's burst ran, and it then interrupted that. Serving the user with the most allowance left first still cut that burst from 0.8 to 0.7 s. Other users' allowances now do not return during a burst.
 
+## Space
+
+On a cluster that is 85% full, users also share the cleaner. In the first run of T13 (3efab005, aged `model-small`, idle host), no segment was writable within a minute, and checkpoints then waited up to 79 s for space.
+The first guess was that the competitor's writes take all segments. That is the smaller of two causes.
+
+These runs used one aged `model-small` on 8 cores of a loaded host, with 45bad60f. Its cold and hot data were mixed after 60 checkpoints with faults, so its victims became fuller during the runs. A file changed the pacing while a run went on.
+
+| Competitor | Delay of a sustained writer | Writable segments, of 41 | Checkpoints |
+|---|---|---|---|
+| `writes`, minutes 1 to 3 | The square of the missing segments, up to 10 s | Mostly 8 to 14 | 0.71 to 0.94 s, after a first of 1.21 s |
+| `writes`, the next 10 minutes | The missing share, up to 1 s, as before | Mostly 0 to 6, then 0 | 0.78 to 1.49 s, and from the 15th on 7 to 50 s |
+| `writes`, the last 3 minutes | The square again | 0 | The one that started then took 6.4 s. Users wrote 1 MB/s instead of 2.7 |
+| `samples,writes,scans` | The square | 0 | 4.1 and 57 s |
+| The same | Unbounded: users wrote 0.3 MB/s in all | 0 | The next had not ended after two minutes |
+
+The old delay left each pair of mount and shard four stripes a second, which for four mounts already exceeds the cleaner's rate. The square is kept. The phases were successive and not alternating, so the size of its gain is uncertain.
+
+**What stands in the way of T13** is the last row. Beside unpaced random reads the cleaner copied 2.7 MB/s, which is 6% of the drives' time, although its class may take 27%. Each of its 12 copies took about 35 s, because each step waits for the busiest of 20 drives.
+With victims that are 87% live, that frees 0.4 MB/s, and the job alone needs 2. Giving the cleaner full priority made it 1.8 times as fast in the simulator, and cost the readers 11 points of their pace.
+
+| Not built | Reason |
+|---|---|
+| Holding a user by its recent grants on a shard | A lone job would stall while segments remain, and a shard does not know what the user writes to other shards |
+| A share of the freed segments for each user | It needs each user's grants in the shards' reports. It cannot help while the cleaner frees less than the job writes |
+| More copies in the turns of unpaced users | Each needs a destination, which a cluster without writable segments lacks |
+
 ## Not built
 
 A shard answers lookups on the task of their connection, so no queue exists in which users could be ordered.

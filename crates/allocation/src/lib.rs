@@ -228,6 +228,14 @@ impl Allocator {
             .collect()
     }
 
+    /// Lists the open segments that take no stripes of a burst, because others have their drives.
+    pub fn list_inactive_segments(&self) -> BTreeSet<SegmentId> {
+        let segments = self.pools.values().flat_map(|pool| pool.segments.iter());
+        (segments.filter(|segment| !segment.is_active))
+            .map(|segment| segment.layout.id)
+            .collect()
+    }
+
     /// Closes the idle segments without live bytes, if only other shards wait for space. Their writers
     /// cannot borrow these tails, and the zones are freed without a copy.
     fn close_empty_segments(&mut self, tables: &impl ShardTables) {

@@ -278,6 +278,7 @@ impl Planner {
             is_idle: self.is_idle(),
             has_waiting_writer: self.has_waiting_writer(),
             idle_segments: self.leader.list_idle_segments(),
+            inactive_segments: self.leader.list_inactive_segments(),
             get_history: &|segment| self.tasks.get_history(Subject::Segment(segment)),
         };
         let record = SurveyRecord {

@@ -144,6 +144,11 @@ impl AllocationService {
         self.allocator.lock().list_idle_segments()
     }
 
+    /// See [`Allocator::list_inactive_segments`].
+    pub fn list_inactive_segments(&self) -> BTreeSet<SegmentId> {
+        self.allocator.lock().list_inactive_segments()
+    }
+
     pub async fn grant_stripe(self: Arc<Self>, request: GrantStripe) -> Result<GrantedStripe> {
         let requester = shinglefs_rpc::get_requester();
         self.queue_request(request.session, move |allocator, reply| {

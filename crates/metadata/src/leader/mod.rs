@@ -242,6 +242,11 @@ impl ShardLeader {
         self.allocation.list_idle_segments()
     }
 
+    /// See [`AllocationService::list_inactive_segments`].
+    pub fn list_inactive_segments(&self) -> BTreeSet<SegmentId> {
+        self.allocation.list_inactive_segments()
+    }
+
     /// See [`ColumnService::list_pending_allocations`].
     pub fn list_pending_allocations(&self) -> BTreeSet<AllocationId> {
         self.columns.list_pending_allocations()

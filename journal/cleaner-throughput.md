@@ -125,3 +125,83 @@ The code was that of run 13, without other load. Each figure is one run, and all
 | T15, 234 MB in 1.5 s | 4.0 s. The hosts' medians were 0.4 to 3.5 s. One host started 5 s after the others |
 | T15, 16 GB in 30 s | 60 s. Twelve hosts had ended after 43 s |
 | T14, a sealed environment in 6 s | No host had ended after 75 s. Its files are not scaled, and 94 imports from a local disk already take 8 to 20 s |
+
+## One shard's share in the simulator
+
+A second aged `model-full`, of 3efab005, showed K420 again ([time-breakdown.md](time-breakdown.md)): each copy ran at about 0.25 MB/s, on drives that were 55% busy.
+Commit 40b50f6c, on the branch `cleaner-experiment`, reproduces one of its 16 shards: 20 x 6 drives of 128 zones, one shard, the same cleaner memory for each drive, and staged churn from six mounts.
+Its files are zeros, so the cluster takes about 1 GB, and it is aged once and stored. Ageing took 30 minutes on a loaded host. Its cold files are nine times as long as the hot ones.
+
+```sh
+IMAGE=aged SETTLE=12 SCHED=1 CW=6 CI=6 BUD=0.15 SPREAD=2 STALL=4 shinglefs-sim main-job --shards 1 --zones-per-drive 128 --fill 84 --age 200 --checkpoints 8
+```
+
+Each row is one run with seed 0, in virtual time. The first runs had 48 zones, where nothing was writable and some drives were always busy. They covered two or three checkpoints, so a difference under 0.1 MB/s is noise.
+
+| Variant, on 48 zones | MB/s of one copy | Its waits for reads; writes |
+|---|---|---|
+| Before | 0.35 | 5.8; 11.0 s |
+| The cleaner before prefetches that are not due (`SCHED`) | 0.36 | 5.4; 10.3 s |
+| Each stripe to the survivor segment with the least backlog (`SPREAD`), first interval only | 0.32 | |
+| Both, and three times the weight against writes (`CW`) | 0.40 | 4.8; 7.0 s |
+| And eight times the weight against reads (`CI`) | 0.63 | 3.8; 5.5 s |
+| Six times both weights within 15% of the drive (`BUD`), two cells for each segment, a stall after 4 s (`STALL`) | 0.47 | 4.5; 7.6 s |
+| The same with staging on all drives | 0.53 | 3.8; 6.0 s |
+
+So no change helps much by itself. A copy waits for the slowest of 18 drives, and removing one wait exposes the next. The budget bounds what a burst of terabytes loses to the cleaner, and a queued urgent read suspends the higher weight.
+
+| On 128 zones, eight checkpoints | MB/s of one copy | Writable segments after each, of 43 to 46 | Checkpoints | Readers' p99 |
+|---|---|---|---|---|
+| Before | 0.53 | 34, 35, 37, 28, 28, 36, 32, 34 | 0.56 to 0.71 s | 85 ms |
+| With the budget, as on main (80136906) | 0.77 | 34, 38, 39, 29, 30, 39, 38, 43 | 0.58 to 0.63 s | 95 ms |
+
+**The model does not collapse without the change**: it has no host that loses CPU time, and no change of leader. Its copies are twice as fast as the real ones.
+On the 80 nodes, that change and staging on a third of the drives gave 43 to 74 MB/s, and 320 to 550 writable segments in the first four checkpoints. [time-breakdown.md](time-breakdown.md) has the later runs.
+
+| Not built | Reason |
+|---|---|
+| Copies without a barrier after each window | Writes already take 76% of a copy's time, so it would gain at most a third in the same memory |
+| Less staging | By arithmetic, a staged file of 3 MB takes 142 ms of drive time with its conversion, and a short 8+2 stripe 210 ms. Conversions were 6% of the copied bytes |
+| Fewer generations while space is scarce | The tails follow the running copies, which reserve their destinations. One generation [doubles the copies](#generations) |
+| Two copies on each node of `model-small`, with half the window | 0.23 against 0.26 MB/s beside random reads |
+
+### Beside unpaced random reads
+
+With `--competitor samples`, the drives are 80% to 100% busy, and a copy runs at 0.21 MB/s. The writable segments fell from 41 to 6 in 40 s.
+Giving the cleaner its higher weight against urgent reads too (`URG=0`) gave 0.38 MB/s and 18 segments, but the paced readers fell from 81% to 69% of their pace. That was rejected. Four times the window gave 0.26 MB/s.
+**So the cleaner still falls behind there.** What stands in the way is the wait for the busiest drive: a copy gets 27% of that one, and leaves its share of the other 17 unused. More copies would use it, but each reserves most of a segment.
+
+## Discarded copies
+
+The logs of a run on `model-small` had 405 cleaning tasks that failed with `the write leases are lost`, and those of the 80 nodes about 2,250. Since clones (856ef7e2), a copy dropped its stripes before it committed them.
+A full destination was then sealed after 50 ms, and the copy's later commits were refused. Runs 13 to 16 above did not have that defect. a5395596 keeps the stripes until the commit has ended.
+
+## Generations
+
+On the aged `model-small` with 128 zones, 1,229 of 1,553 segments were in the oldest generation, and 88% live. Each shard had 57 free segments, below the 64 that generations required, and conversions of staged files went to the oldest generation too.
+That is the [model's](cleaning-policy.md#first-model-without-lifetime-prediction) case without generations, which has twice the write amplification. A limit of 16 failed `writes_take_under_5_s_while_two_nodes_are_ten_times_slower`, with 34 free segments.
+That test passed again with a limit of 48 (4.3 s), which main has, and also with 16 if survivor segments were filled in order (4.5 s). The gain on `model-small` was not measured, and clusters with 64 zones do not get it.
+
+A sealed bulk segment was an urgent victim below 75% live, while space was scarce. Three checkpoints share one, so each was copied after the first deletion, shortly before it died. The limit is now 50%; that was not measured by itself.
+
+## A burst's open segments
+
+The guess that changes of leader strand them explains little. In the simulator, `all-hosts` at 6% opened 41 and 49 segments without a fault, and 47 to 74 with a killed or paused leader.
+
+The cause that was found is the stall of a segment behind a late stripe. Its drives go to a replacement, and after its recovery it takes stripes only if all ten are unused at once. Among 1,840 drives, that hardly ever happens.
+A stream now opens segments for throughput only up to 1.5 for every ten drives, and ten more. If the disjoint ones then leave a quarter of the drives idle, the others take stripes too (83dfd915).
+
+| Allocator model: 80 x 23 drives for 30 s, with stripes that are 1.5 s late | Most open segments: before | With a limit of 2 for every ten drives |
+|---|---|---|
+| One stripe in 61 | 597 | 410 |
+| One in 23 | 1,209 | 417 |
+| One in 7 | 3,243 | 436 |
+| One in 23, on 40 x 6 drives | 51 | |
+
+Main's limit gave 359 in the second row's first 10 s. The model does not charge an overlap, and `all-hosts` was not repeated on real machines.
+`jobs` on four shards still opens 184 segments on each, which exceeds the target of drives with 128 zones. The deployment's target is 37 times that.
+
+## Waits that are no lack of space
+
+A request for a stripe is refused after 2 s, so that its sender repeats it. The mount logged each refusal as `a write is waiting for a segment`, and charged the time to space: 433 times in one burst on an empty cluster.
+It now recognizes the reason for busy drives. That text is the same in earlier releases, so no new error type was needed.

@@ -19,6 +19,21 @@ of the scenario, and 6.0, 4.8 and 4.1 s without the change. The machine was over
 
 Continuing a segment on a rebuilt column would avoid the tails. That was not tried.
 
+## Two causes
+
+On `model-small` with 128 zones, [all survivors shared one generation](../cleaner-throughput.md#generations), which doubles the copies.
+
+Each fault also leaves open bulk segments that overlap their replacements, and so take no further stripe. They ranked as young garbage. Now they are urgent victims while space is scarce.
+The figures are from [one shard's share in the simulator](../cleaner-throughput.md#one-shards-share-in-the-simulator), with `--all-faults`: one run each, in which every second checkpoint has a killed or paused node and one further fault.
+
+| Variant | Writable segments after each checkpoint, of 43 to 46 | Open bulk segments at the end | Slowest checkpoint |
+|---|---|---|---|
+| Without the faster copies, stopped early | 34, 21, 26, 19 | 14 | 1.18 s |
+| With them | 34, 22, 25, 17, 28, 13, 13, 6 | 29 | 1.12 s |
+| And those victims, and a limit of 50% for sparse segments | 34, 25, 30, 21, 28, 17, 27, 21, 28 | 10 | 1.08 s |
+
+The count no longer falls, but stays near half of the target, where the cleaner doubles its copies. Nine intervals do not show that it holds for hours.
+
 ## Test
 
 The scenario `K22`, which is expected to fail in some runs. It shows the slow checkpoints after a fault, but not their steady rise.

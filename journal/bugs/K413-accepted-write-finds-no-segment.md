@@ -29,6 +29,21 @@ That was not enough: after unrelated changes, seed 7 failed with 6 shards. Five 
 
 Ten pairs of seeds with 4 and 6 shards then passed. The three rules were not measured separately, and their cost to writers within the margin was not measured.
 
+## Stripes that wait for their own zones
+
+Seed 10300083 of 3efab005 stalled for good at 68% full. One shard had nine open segments, nine waiting writes and no victim. A mount commits a file's writes in order, so durable stripes can keep their segments open while an earlier stripe waits for a zone.
+Hedges and narrow segments had used the last zones that way. Once a write has waited 15 s, the shard now seals its full segments whose commits have taken as long (83dfd915). Their writers repeat those stripes, and the longest wait gets the first freed segment.
+The seed passes with that change alone.
+
+## On real processes
+
+Writers on every shard filled 12 drives of 64 zones three times, with 3efab005. With 4 and 8 shards, every call returned.
+
+| Case | Result | Why it stays |
+|---|---|---|
+| 12 shards (K413) | In the third fill, two stripes waited over 114 s at 96.2% full | The 12 empty zones were the cleaner's reserve. Without it, no deletion could free a segment (I13). The tails of the other 11 shards cannot be shared (I5) |
+| 4 or 8 shards and a killed node (K415) | At 87% to 88% full, writes and closes waited over 160 s | The available bytes are on the absent node: 11 to 17 zones were empty on the others, of which 11 are the cleaner's reserve. `ENOSPC` for an outage was [rejected](../enospc.md) |
+
 ## What remains
 
 Reports are up to a second old, and padding is not predicted, so credit stays an estimate. The last resort has zones for about a third as many shards as the rebuilds have zones.

@@ -22,6 +22,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [The read path on timed drives](read-path.md)
 - [Prefetching for selective reads](selective-reads.md)
 - [The neighbors of small files](small-file-neighbors.md)
+- [Reads of many mounts at once](read-overload.md)
 - [One file on all mounts](hot-files.md)
 - [TTLs in the kernel](kernel-ttls.md)
 - [Sharing drives and shards among users](fair-sharing.md)

@@ -79,3 +79,23 @@ With victims that are 87% live, that frees 0.4 MB/s, and the job alone needs 2. 
 ## Not built
 
 A shard answers lookups on the task of their connection, so no queue exists in which users could be ordered.
+
+## The two misses of T16
+
+**Beside samples** the target is now met. The weight [belongs to a stream](read-overload.md) and passes to its next file, and its due reads precede its user's restore (8ae03fe0). These changes were not measured apart.
+With `--checkpoints 3 --interval 10`, the slowest reader went from 79.5% to 99.8%, and the restores from 2.6-5.0 s to 0.85-1.07 s. The competitor fell from 2,304 to 1,961 calls a second. The later run has `--read-size 32768`.
+
+**Beside writes** it is still missed (K550). A trace of the drives' batches shows two causes:
+
+- At the barrier every segment has the competitor's full backlog, so the job gets no grant, and no drive knows of its burst. That backlog drains beside the reads. The drives spent 7, 30, 54 and 84 of their 120 on the burst in its first four periods of 0.1 s.
+- The job's turns also write the competitor's earlier cells, and hedged stripes. In a checkpoint of 2.6 s they took 84 s of drive time, against 61 s in one of 0.97 s. A third of the drives exceeded the allowance of 0.8 s, and the tail ran at the user's ordinary share.
+
+| `--checkpoints 4 --interval 8 --competitor streams,writes --read-size 32768`; alone about 600 ms | Seed 0, ms | Seed 1 |
+|---|---|---|
+| 8ae03fe0, before its rebase | 1,267, 917, 925, 1,092 | |
+| A waiter keeps to its turn for 1.9 s instead of 1 s | 1,128, 909, 1,098, 956 | |
+| 8ae03fe0 on bef82fea | 1,267, 1,059, 960, 984 | 969, 2,623, 2,347, 2,539 |
+| A quiet user may exceed the backlog by two cells (7d7df730) | 854, 1,136, 1,906, 1,644 | 856, 831, 874, 1,317 |
+
+The first guess, that overdue requests of the competitor take the job's grants, gained nothing. The last row removes the first cause, and half of its checkpoints meet the target. It was not kept, because it made one seed worse and leaves the second cause.
+Not tried: segments of its own for a burst, which would remove both.

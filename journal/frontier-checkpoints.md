@@ -60,7 +60,7 @@ request's timeout is 15 s. No read failed in these runs, but the margin is gone.
 | The same, but that read goes first only behind a backlog of 0.8 s, due or not | 17%; 14.0 s | 40.9 s |
 
 Each attempt passed its test on one drive or one window. Why they failed together is not established. A mount takes the weight from a reader that stops pausing, which one that catches up does. And files
-of 42 cells are requested whole before any reply shows the queue.
+of 42 cells are requested whole before any reply shows the queue. [read-overload.md](read-overload.md#a-checkpoint-on-all-hosts-k470) has the cause that was found later, and the fix.
 
 ## 12,000 ranks in one directory
 

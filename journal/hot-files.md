@@ -18,3 +18,17 @@ Each mount derives the same 16 nodes from the range's address, and takes one at 
 With 8 copies it would be about 0.9 s. In `restore/hot_files.rs` of the simulator, 96 mounts on 32 nodes take 1.08 s where the eight links need 1.80 s, and 1.38 s beside a silent node.
 
 A reader verifies each block, so a wrong copy costs a decode and nothing more.
+
+## Even copies
+
+With 16 nodes from a hash of each range, the busiest node had about twice the mean of the copies. Now the eight cells of a stripe take consecutive ranges of nodes, which cover all nodes equally: 10 for each cell on 80 nodes (8ae03fe0).
+
+`shinglefs-sim reads hot-file --nodes 80 --drives-per-node 1 --shards 1 --mounts 375 --background-mounts 0 --link-gigabits 25` has a quarter of the mounts on a quarter of the link rate. Each figure is one run.
+
+| File | The nodes' links need | By hash | Even | Bytes from the drives, times the file |
+|---|---|---|---|---|
+| 234 MB | 0.35 s | 0.70 s | 0.64 s | 1.1; 1.0 |
+| 4 GB (`--size-factor 17`) | 5.98 s | 8.10 s | 7.33 s | 2.0; 1.3 |
+
+So the protocol meets 1.5 s, and 16 GB extrapolate to 29 s, against 30. The 4.0 and 60 s of the [real run](cleaner-throughput.md#job-starts-with-1504-mounts) were probably its hosts' CPUs, which the simulator omits:
+for 30 s, each host of 8 cores must pass 196 MB/s through its 94 mounts, in requests of 8 KiB.

@@ -30,9 +30,9 @@ The figures are from [one shard's share in the simulator](../cleaner-throughput.
 |---|---|---|---|
 | Without the faster copies, stopped early | 34, 21, 26, 19 | 14 | 1.18 s |
 | With them | 34, 22, 25, 17, 28, 13, 13, 6 | 29 | 1.12 s |
-| And those victims, and a limit of 50% for sparse segments | 34, 25, 30, 21, 28, 17, 27, 21, 28 | 10 | 1.08 s |
+| And those victims, and a limit of 50% for sparse segments | 34, 25, 30, 21, 28, 17, 27, 21, 28, 20, 22, 22 | 8 | 1.15 s |
 
-The count no longer falls, but stays near half of the target, where the cleaner doubles its copies. Nine intervals do not show that it holds for hours.
+The count no longer falls, but stays near half of the target, where the cleaner doubles its copies. Twelve intervals do not show that it holds for hours.
 
 ## Test
 

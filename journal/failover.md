@@ -52,3 +52,42 @@ Not tried: probes between followers, which would let them depose a leader withou
 Five nodes in an emulated machine on an overloaded host went through 91 terms in five minutes. The election timeout now grows with the number of
 recent terms, and such a group hands over only to a voter without a penalty. With each voter paused for 500 ms in 30% of all periods of 600 ms, two
 simulated minutes had 28 terms instead of 56. The call count (3,951 against 3,869) and the longest call (1.8 s) hardly changed.
+
+## Machines that all lose CPU time
+
+On [the full topology](cleaner-throughput.md#shapes), leaders handed over 58 times in 50 minutes, at least 47 of them without a fault. A voter reported a delay only for up to 5 s after it, and the rule for links
+ignored even that report. So some voter always seemed perfect, and each burst moved the leader.
+
+A voter now also reports a delay that was recent for a fifth of the last two minutes, of its process, its drive or its heartbeats. Both rules need a successor whose report is below a quarter of the leader's delay.
+The message is unchanged. In the simulator, each of six machines is in a burst of 1 to 6 s for a third of the time, and then loses 20% to 70% of its slices of 10 to 80 ms.
+The figures are three minutes after one of warm-up, with one serial caller and one seed. The first column has only the new report switched off, so it already compares links with recent reports.
+
+| A lost slice | Terms; calls; longest call: without | With |
+|---|---|---|
+| Delays the machine's packets by 80 ms | 77; 6,767; 463 ms | 1; 6,560; 261 ms |
+| Pauses its process | 14; 7,756; 513 ms | 1; 7,760; 513 ms |
+
+So the handovers bought at most 3% of calls. The history needs about a minute, in which leaders still move. A machine that is bad for minutes, beside voters that are not, still hands over, as it should.
+The full cluster's contention was partly of that kind, so its count will not fall to zero.
+
+| Rejected on paper | Why |
+|---|---|
+| Compare the leader's recent mean with the voters' means over a minute | The peaks of a bursty delay exceed four times its own mean |
+| Each voter's highest delay, with a half-life | One fault on each of four voters would keep a leader on a slow link, and miss T2 |
+| Hand over only to a voter without a penalty | A follower gets none for its link, and all get one when their leader's delay jumps |
+
+## Single stalls
+
+The next runs on the full topology logged the reasons. In the two samples that were read, every handover without a fault was for a slow link, minutes apart for each group. One delay of 95 ms raises the recent mean above
+its limit, and a stalled tunnel causes that without pausing the process. That such stalls were the cause is a guess. A mean now counts only if no prompt reply follows within 40 ms, or a later request is slow too.
+Stalls of 120 to 240 ms then cause no handover in the simulator; that test has not run without the change. The checkpoint beside a jump of 373 ms takes 1.37 s, against 1.34 s [earlier](slow-links.md#a-slow-link-of-the-leader).
+Neither change was measured on separate machines for this entry.
+
+## One estimator
+
+`MovingMean` and `DelayEstimator` in `crates/environment` now serve a node's pauses, drive and link, a leader's round trips, and a mount's drives and appends. Two mechanisms stay apart.
+
+| Mechanism | Why it stays |
+|---|---|
+| The map leader's series of outages | It counts outages and has no delay. With the estimator, one restart would list a node as flapping |
+| A caller's longest recent ping, before it takes a relay | It needs a maximum of a few samples. A mean would forget the one lost packet that it exists for |

@@ -81,4 +81,34 @@ An empty `model-small` without readers, in a development build on a loaded host,
 Only the nine whose leader's fault began before the barrier are evidence. The others probably got it after their end, because the command that injects it took 0.1 to 0.2 s even without a checkpoint.
 That run also reported `timing off on 1 drives`, probably for a dead one, which was not examined.
 
-The run of 200 checkpoints on an aged `model-small` has not been made. Its one attempt aged the cluster with `--checkpoints 1`, and the runs with `--checkpoints 34` refused that layout of files, probably because retention needs more space.
+The first attempt at 200 checkpoints on an aged `model-small` aged the cluster with `--checkpoints 1`, and the runs with `--checkpoints 34` refused that layout of files, probably because retention needs more space.
+
+## A successor that the mounts cannot reach
+
+K430 was a paused leader whose successor was cut off from the mounts. Three waits followed each other: the election, 0.6 s until a relay was chosen, and 0.2 s until the stalled calls next looked for one.
+A test pauses the leader and cuts off each follower in turn, both at the barrier.
+
+| Change | Checkpoint with the successor cut off | Worst of the seven others |
+|---|---|---|
+| None | 1.88 s | 1.41 s |
+| A new relay wakes the stalled calls | 1.67 s | 1.39 s |
+| Also: a mount whose leader is silent checks its paths to the followers, at most every 10 s | 1.30 s | 1.44 s |
+| The same after a rebase onto 8ae03fe0, with other changes to placement and handovers | 1.30 s | 1.91 s |
+| **Also: relays forward the notices of gaps** | 1.30 s | **1.82 s** |
+| Instead of all followers, only the successor is checked, once it is known | 1.63 s | 2.13 s |
+
+**K430 stays open**, and its test is ignored. In the slow checkpoint that was traced, the cut-off node was not the successor. Its relay appeared while appends were in transit, so those failed and left gaps.
+The stripes behind them are now hedged after 0.12 s, but a few others waited 0.63 s for one drive, without a known fault. Why, and why only after the rebase, was not found.
+Not tried: repeating a failed cell through the new relay, which would leave no gap, but keeps the encoded cells in memory until they are durable.
+
+## 200 checkpoints with real processes
+
+A run of 3efab005 on an aged `model-small`, with two faults in every second checkpoint and a loaded host, was stopped after 59. The first 25 took at most 1.21 s, and 31 of the others over 1.5 s.
+
+| Checkpoints over 1.5 s | Slowest rank |
+|---|---|
+| 20 | Waited for space |
+| 2, of 1.6 s | The host lost 12% and 18% of its CPU time. Commits took 0.9 s, against 0.2 s in the first two |
+| 9, of 1.5 to 4.8 s, five of them without a fault | Waited 1.1 to 4.0 s for grants and about as long for drives, and at most 0.51 s for round trips |
+
+The nine all follow the first wait for space. They probably had too few segments to use all drives, as [on the full topology](time-breakdown.md), but the run did not record that. None is explained by a failover or a link.

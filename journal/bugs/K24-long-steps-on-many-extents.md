@@ -29,6 +29,12 @@ After a fill of 300,000 files on one shard, the cleaner converted the last 180,0
 Two designs for the overwrite were rejected on paper. Discarded extents cannot stay below the new one, because the extent map and the segment index have
 one item per file offset. Several commands would show readers a part of a write, and a crash would leave it.
 
+## Why it stays open
+
+A bounded overwrite needs a second layer in the extent map and in the segment index, which every read, the cleaner and snapshots would have to merge. That is a new stored format and a new rules version.
+An extent is at most one stripe of 64 MiB, so one that covers a million others needs their mean to be 64 bytes. With extents of 4 KiB it covers 16,384, which takes about 1.5 ms by the figure above, for each stripe of a commit.
+No data or answer is affected.
+
 ## Cost
 
 None.

@@ -37,6 +37,8 @@ Each reclaimed zone rewrites all headers in one batch, so such snapshots would n
 A cluster of 2004859 with 64 shards on five metadata drives of 64 MiB was upgraded. Overwrites of extended attributes then failed with `ENOSPC` at 0.7 MB of metadata.
 `status` named the full drives, and a deletion and a read on each shard still worked (one run).
 
+No further design was built. `create` and `set-shards` refuse such a drive, so only upgraded clusters have one, and a larger metadata drive ends the condition. A new stored format would put every cluster's log at risk for them.
+
 ## Tests
 
 `tests/regressions/run -m K77`, `logs_of_the_most_replicas_that_a_drive_accepts_never_fill_it` and `shards_are_added_to_live_cluster`.

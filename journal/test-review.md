@@ -196,3 +196,22 @@ A model-run review at 3efab005, by a reviewer who wrote none of the changes.
 | `test_scenarios.py` since ee7e6dfa | As strict. All 557 scripts moved, the 26 markers are still on the first line, where alone they count, and each slow script exists. A marked script now needs one of its ids in the manual |
 | edb01712 | Stricter: it counts more wasted reads against the same limits. Its time limits no longer include the `close` of a read-only file |
 | K140's `locked_pid_file_leaves_writes_buffered` | Stricter. Any commit now fails it, where 3,000 fast ones could pass in 3 s, and the pid file has the size of a database page. It has 300 writes, so it would miss a commit that comes only after 2.4 MB. Only read |
+
+## Changed tests from 3efab005 to 88db1097
+
+The same reviewer read every removed or changed line of a test. The Rust tests grew from 1,068 to 1,101. One was renamed, and one moved from users to streams with its mechanism. No scenario or marker was added to excuse a failure.
+
+| Test | Verdict |
+|---|---|
+| The simulator's `WriteConflict` (f04f8a34) | Too loose as first committed: after a long silence it excused a conflict in every workload, also on a file with one writer. 0772151f permits it only for the locked file, and for the client's `close` in a profile with one. That is sound, although it does not check that another host has written |
+| `byte_model/worker_kills.py` (K443) | Stricter after a failure, since it waits for the successor and no longer excuses every later error. Sound in ignoring one `fsync` after a loss that only `close` has reported. The manual's sentence changed in the same commit, but K104 had made that rule long before |
+| `byte_model/worker.py` | Sound: `SIGBUS` counts as a failed call, which still needs a kill since the file's `open`. It does not check that the page lies in a dropped range, and no more does it for `EIO` |
+| `cached_attributes_of_sealed_file_end_with_unseal` | As strict, on a mount with the setting that it now needs. A new test covers the default |
+| `one_write_class_gets_three_quarters`, `write_classes_get_equal_shares_…` | Looser, with the policy: the cleaner now has a budget of 15%. The first has repair in its place, and the second allows 27% instead of 29%. A new test bounds the cleaner's share beside writes to 15 to 25% |
+| `estimate_follows_idle_time_…` | A range of 230 to 260 ms replaces exactly 166, because the estimate now follows the recent rate. Half of the test's pace is 250 |
+| `writer_without_a_pause_leaves_the_last_segments_to_a_burst` | As strict: it still fixes the delay to one tick, now at 3.1 s instead of 0.6. No test reaches the new limit of 10 s |
+| Two tests of `select_generation` | As strict, on both sides of the new threshold |
+| `checkpoint_keeps_its_limit_if_the_successor_…` | New, and ignored because K430 is open |
+| 19 scenarios with shared helpers (419e146d), `padded_records_do_not_stall`, the tests of the shard's state, of relays and of the benchmarks | As strict or stricter. Statements moved, or use the new accessors |
+
+The fix of K416 (d71b693d) was only read, and is sound. A delegate or a node without replicas resets the unreadable zone unconditionally, which equals a replaced data drive.

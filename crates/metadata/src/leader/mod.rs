@@ -91,7 +91,7 @@ pub(crate) trait Service: Send + Sync + 'static {
     fn select_from(leader: &ShardLeader) -> Arc<Self>;
 }
 
-macro_rules! define_services {
+macro_rules! declare_services {
     ($($field:ident: $service:ty,)*) => {
         $(impl Service for $service {
             fn select_from(leader: &ShardLeader) -> Arc<Self> {
@@ -101,7 +101,7 @@ macro_rules! define_services {
     };
 }
 
-define_services! {
+declare_services! {
     credits: CreditService,
     range_leases: RangeLeases,
     quotas: QuotaService,

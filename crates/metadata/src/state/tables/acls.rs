@@ -5,13 +5,11 @@ use shinglefs_protocol::FileError;
 use shinglefs_protocol::acl::{Acl, AclChange, AclKind};
 use shinglefs_protocol::file::{FileKind, LIFETIME_XATTR, MAX_XATTR_BYTES};
 
-use super::xattrs::count_xattr_bytes;
+use super::xattrs::{Xattrs, count_xattr_bytes};
 use crate::state::context::check_condition;
 use crate::transaction::NewInode;
 
 const PERMISSION_BITS: u16 = 0o777;
-
-type Xattrs = Vec<(Bytes, Bytes)>;
 
 fn create_xattr(kind: AclKind, value: &Bytes) -> (Bytes, Bytes) {
     (kind.get_xattr_name().into(), value.clone())

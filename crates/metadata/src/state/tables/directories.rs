@@ -131,13 +131,13 @@ pub fn is_directory(target: Option<EntryTarget>) -> bool {
     target.is_some_and(|target| target.kind == FileKind::Directory)
 }
 
-type Entries = PagedMap<(InodeId, u64), Entry>;
+type EntryMap = PagedMap<(InodeId, u64), Entry>;
 
 #[derive(Clone, Default)]
 pub struct DirectoryTable {
     directories: OrdMap<InodeId, Arc<Directory>>,
     /// By parent and cookie.
-    entries: Entries,
+    entries: EntryMap,
     /// Derived: the directories without an entry.
     empty_directory_count: u64,
     /// Derived: the memory of long names.
@@ -155,7 +155,7 @@ impl DirectoryTable {
         &self.directories
     }
 
-    pub fn entries(&self) -> &Entries {
+    pub fn entries(&self) -> &EntryMap {
         &self.entries
     }
 
@@ -259,7 +259,7 @@ impl DirectoryTable {
             .is_some_and(|found| found.history.is_young(time.seconds))
     }
 
-    pub fn into_rows(self) -> (OrdMap<InodeId, Arc<Directory>>, Entries) {
+    pub fn into_rows(self) -> (OrdMap<InodeId, Arc<Directory>>, EntryMap) {
         (self.directories, self.entries)
     }
 

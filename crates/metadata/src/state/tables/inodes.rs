@@ -22,14 +22,12 @@ use super::paged_map::{Page, PagedMap};
 use super::row_sizes::{INODE_ROW_BYTES, TABLE_ROW_BYTES};
 use super::seals::SealTable;
 use super::usage::UsageTable;
-use super::xattrs::estimate_xattr_bytes;
+use super::xattrs::{Xattrs, estimate_xattr_bytes};
 use crate::state::context::{Context, Refusal, check_condition};
 use crate::state::rules::RulesVersion;
 use crate::transaction::{NewInode, Step};
 
 const MAX_PAGE_INODE_COUNT: usize = 4096;
-
-type Xattrs = Vec<(Bytes, Bytes)>;
 
 #[derive(Clone, Default)]
 pub struct InodeTable {

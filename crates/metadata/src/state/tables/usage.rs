@@ -34,14 +34,14 @@ impl Row<2> for (InodeId, TreeId) {
 pub struct UsageTable {
     quota_table: QuotaTable,
     /// The innermost quota tree of each inode that is in one.
-    inode_trees: InodeTrees,
+    inode_trees: InodeTreeMap,
     /// The further trees in which a file has links.
     other_trees: OrdMap<InodeId, Vec<TreeId>>,
     /// Counts the changes of quotas, trees and owners since this replica was loaded. No command depends on it.
     account_change_count: u64,
 }
 
-type InodeTrees = PagedMap<InodeId, TreeId, PackedItems<2>>;
+type InodeTreeMap = PagedMap<InodeId, TreeId, PackedItems<2>>;
 
 impl UsageTable {
     pub fn estimate_memory_bytes(&self) -> u64 {
@@ -74,7 +74,7 @@ impl UsageTable {
         self.count_account_change();
     }
 
-    pub fn into_rows(self) -> (QuotaTable, InodeTrees, OrdMap<InodeId, Vec<TreeId>>) {
+    pub fn into_rows(self) -> (QuotaTable, InodeTreeMap, OrdMap<InodeId, Vec<TreeId>>) {
         (self.quota_table, self.inode_trees, self.other_trees)
     }
 

@@ -5,6 +5,9 @@ use bytes::Bytes;
 /// The estimated memory of one extended attribute, without its name and value.
 const XATTR_OVERHEAD_BYTES: usize = 128;
 
+/// Names and values.
+pub type Xattrs = Vec<(Bytes, Bytes)>;
+
 pub fn count_xattr_bytes(xattrs: &[(Bytes, Bytes)]) -> usize {
     xattrs
         .iter()

@@ -31,23 +31,23 @@ struct TotalsChange {
 #[derive(Clone, Default)]
 pub struct ExtentTable {
     /// By inode and file offset.
-    extents: Extents,
+    extents: ExtentMap,
     /// The ranges whose extents are dead, but too many for one command to remove.
     discarded_ranges: InodeRanges,
     reservations: Reservations,
     /// Derived: the keys of `extents` by segment.
-    segment_index: SegmentIndex,
+    segment_index: SegmentExtentSet,
     /// Derived: the files with many extents.
     many_extent_inodes: OrdSet<InodeId>,
 }
 
-type Extents = PagedMap<(InodeId, u64), ExtentLocation, PackedItems<9>>;
-type SegmentIndex = PagedMap<(SegmentId, InodeId, u64), (), PackedItems<3>>;
+type ExtentMap = PagedMap<(InodeId, u64), ExtentLocation, PackedItems<9>>;
+type SegmentExtentSet = PagedMap<(SegmentId, InodeId, u64), (), PackedItems<3>>;
 
 /// The tables that a snapshot stores.
 pub struct ExtentRows {
-    pub extents: Extents,
-    pub segment_index: SegmentIndex,
+    pub extents: ExtentMap,
+    pub segment_index: SegmentExtentSet,
     pub discarded_ranges: InodeRanges,
     pub reservations: Reservations,
 }

@@ -150,6 +150,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn own_link_is_slow_only_after_a_second_stall() {
         let mut trips = RoundTrips::default();
+        record_replies(&mut trips, 1000, [1; 4]).await;
         for is_slow in [false, true] {
             tokio::time::advance(Duration::from_millis(300)).await;
             record_replies(&mut trips, 10, [300; 4]).await;

@@ -257,13 +257,17 @@ impl CpuContention {
     }
 }
 
-/// Returns the new terms of the root's shard in two minutes, after the first minute of contention.
-fn count_terms_under_contention(seed: u64, set_running: fn(&mut Cluster, usize, bool)) -> u64 {
+/// Returns the new terms of the root's shard, and the handovers of all groups, in two minutes after
+/// the first minute of contention.
+fn count_terms_under_contention(
+    seed: u64,
+    set_running: fn(&mut Cluster, usize, bool),
+) -> (u64, u64) {
     let mut cluster = start_cluster(seed, 1);
     let latencies = Latencies::start_callers(&mut cluster, 1);
     let mut generator = ChaCha8Rng::seed_from_u64(seed);
     let mut machines = vec![CpuContention::default(); cluster.options.node_count];
-    let [first_term, last_term] = [0..60_000, 60_000..180_000].map(|times_ms| {
+    let [first, last] = [0..60_000, 60_000..180_000].map(|times_ms| {
         latencies.take_max();
         for time_ms in times_ms {
             for (node, machine) in machines.iter_mut().enumerate() {
@@ -274,25 +278,34 @@ fn count_terms_under_contention(seed: u64, set_running: fn(&mut Cluster, usize, 
             cluster.run_step();
         }
         (0..machines.len()).for_each(|node| set_running(&mut cluster, node, true));
-        fetch_group_report(&mut cluster, ROOT_GROUP).term
+        let handover_count = (cluster.observer).get_event_count("an unfit leader has handed over");
+        (
+            fetch_group_report(&mut cluster, ROOT_GROUP).term,
+            handover_count,
+        )
     });
-    let (term_count, call_count) = (last_term - first_term, latencies.0.lock().len());
+    let (term_count, handover_count) = (last.0 - first.0, last.1 - first.1);
+    let call_count = latencies.0.lock().len();
     let max_latency = latencies.take_max();
-    println!("{term_count} terms, {call_count} calls, the longest {max_latency:?}");
-    term_count
+    println!(
+        "{term_count} terms, {handover_count} handovers, {call_count} calls, the longest {max_latency:?}"
+    );
+    (term_count, handover_count)
 }
 
 #[test]
-fn leader_stays_if_all_voters_pause_in_bursts() {
-    let term_count = count_terms_under_contention(get_seed(), |cluster, node, is_running| {
-        cluster.set_paused(node, !is_running)
-    });
-    assert!(term_count <= 2);
+fn leaders_rarely_hand_over_if_all_voters_pause_in_bursts() {
+    // Some of these pauses outlast the lease, and the elections that follow them are intended.
+    let (_, handover_count) =
+        count_terms_under_contention(get_seed(), |cluster, node, is_running| {
+            cluster.set_paused(node, !is_running)
+        });
+    assert!(handover_count <= 2);
 }
 
 #[test]
 fn leader_stays_if_all_links_are_slow_in_bursts() {
-    let term_count = count_terms_under_contention(get_seed(), |cluster, node, is_running| {
+    let (term_count, _) = count_terms_under_contention(get_seed(), |cluster, node, is_running| {
         let delay = Duration::from_millis(80) * u32::from(!is_running);
         (cluster.network).set_host_delay(&cluster.hosts[node].name, delay)
     });

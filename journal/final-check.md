@@ -1,5 +1,77 @@
 # The independent checks of format 1
 
+The first part is the check of commit 88db1097. The sections from [Problem](#problem) on are the earlier one, of 393c0f9.
+
+## The check of 88db1097
+
+**Result: in 687,717 operations under 111 faults, on one machine and on fourteen, no acknowledged byte or name was lost, and no read returned wrong or outdated bytes.**
+Apart from documented refusals, calls failed only on a mount whose worker had been killed or whose sessions had expired. On nearly full clusters, [calls can wait for minutes](#what-remains). The author of the check, a model, wrote none of the filesystem.
+
+### Load
+
+`shinglefs fault-test workload` ran on three mounts, beside a second recorder for the features that it lacks. That one logs each call with a digest of its result, and a separate program replays the log on a model. Neither is in the repository.
+
+| Promise | The second recorder's load |
+|---|---|
+| P1, P3: of two changes by different mounts, the later wins, without a lock or `fsync` | 25 overlapping writes, holes, reservations and truncations through three open descriptors |
+| Disjoint ranges never disturb each other | Nine ranks write unaligned ranges of one file |
+| P2: a directory's `rename` publishes the files below it | Checkpoints of 12 ranks, some through `O_TMPFILE`, with an index that is still open and not synced |
+| A lock shows other mounts' stores | Stores to a mapping under `flock`, by the mounts in turn |
+| A clone or copy equals its source, with buffered writes, and then changes alone | `tree clone`, `copy`, `remove` and `usage`, `copy_file_range`, and `trash restore` |
+| A seal keeps earlier writes and refuses later changes, and no mount has an old state after `unseal` | Writes, creates and unlinks on each mount, before, during and after a seal |
+| Each call is checked against the current ACL | Two users open a file, after each change of its ACL or its directory's on another mount |
+| Only `write` is refused for a quota; usage stays within it, and all of it is usable | Three mounts fill a new quota at once, and again after an unlink |
+| P3, P5: prefetching returns only current bytes | Sequential, strided and random reads of one file on all mounts, and series of small files of which one has just been replaced |
+
+P4 was sampled from `status`. `fault-test check` judged the namespace, appends and locks.
+
+### Runs on one machine
+
+Each had 12 nodes and four shards, at load averages of 50 to 700. One or two nodes, usually leaders, were killed, paused, slowed or partitioned for up to 8 s, or lost their log marks as in a reboot. Mounts were paused and cut off, and
+their workers were killed and upgraded meanwhile. The runs with a rolling upgrade also had two restarts of all nodes, one or two dead drives, a blank node and a mount that was paused for 36 s.
+Each ended with `fsck`, a kill of all processes, a read of everything without two nodes, and a scrub.
+
+| Build | Fill | Faults | Workers killed; upgraded | Rolling upgrade | Operations | Permitted errors | Violations |
+|---|---|---|---|---|---|---|---|
+| **88db1097** | 68 to 86% | 54 | 29; 19 | To the same build | 254,812 | 188 | None |
+| **From 3efab005 to 88db1097** | 56 to 71% | 32 | 17; 8 | After a minute of faults on mixed builds | 216,500 | 69 | None |
+| 3efab005 | 56 to 74% | 46 | 18; 18 | To the same build | 271,898 | 95 | None |
+| 3efab005, ten drives per node | 78 to 86% | 24 | 6; 12 | | 59,789 | 57 | None |
+| From 3efab005 to a development build of 45bad60f | 57 to 72% | 40 | 14; 19 | As above | 200,122 | 59 | None |
+| A development build of 80136906 | 72 to 82% | 31 | 14; 8 | | 71,427 | 121 | None |
+| A development build of ffc802c4 | 26 to 34% | 21 | 55; 33 | | 51,847 | 261 | None |
+
+In the first, users wrote 11 GB and the cleaner copied 22 GB. The second recorder's longest operation took 8 s, except beside the paused mount. [power-loss.md](power-loss.md#range-leases-commit-marks-and-resumed-segments) has the run on separate machines.
+
+After each run, the second checker got copies of its record with one planted violation each, such as a wrong digest, a missing name, a lost write, an accepted change of a sealed tree, an outdated ACL, an exceeded quota and a call that never returns. It reported all 13.
+
+### Upgrades of killed clusters
+
+The test suite opens stored drives of each release in the simulator. Here real processes of 8881a29, 2004859 and a4452cf6, as unoptimized builds, ran the fault test's workload until all nodes and mounts were killed, and 88db1097 started on their drives.
+Each cluster was read back, ran both workloads through a restart of all nodes, and was read again without two. A tree with links, holes, owners and an extended attribute was compared too. All three passed both checkers, `fsck` and a scrub, in about 21,000 operations each.
+
+The first trial reported a violation of the namespace for 8881a29. The checker identifies files by inode number, and the changelog documents that those changed with a4452cf6. The older half of such a history is now converted.
+
+### The demo
+
+`scripts/demo` passed in a fresh clone, with a build of 54 CPU minutes. `shinglefs demo` passed from the Debian package, installed in an overlay of this host. Each took 14 s. The host already had Rust and all packages, so their installation was not tested.
+
+### What remains
+
+| Finding | State on 88db1097 |
+|---|---|
+| [K570](bugs/K570-many-fills-displace-refill.md): a cached write was silently lost. A [review](test-review.md#three-fixes-that-their-finder-wrote) found it, and no run did | Fixed; the reproducer passes |
+| K571: a random reader of many files took eight times its share | Fixed; it keeps about half of its rate beside a writer, who keeps 28% |
+| K415: on 12 drives of 64 zones, 88% full and with a node down, `close` waits for over 160 s | Reproduced |
+| K413: with 12 shards on those drives, a `write` waited for over 115 s | Not run. One later run, of 80136906, passed |
+| With 8 shards, 94% full, and two nodes that restart every 8 s, a `close` still waited after 143 s on 80136906 | Not run or diagnosed. On 3efab005 the longest call took 71 s |
+| Two users who write through one mount get rates in proportion to their threads | Not run; no change was aimed at it |
+
+[independent-checks.md](independent-checks.md#mechanisms-that-those-checks-had-left-out) has those runs. On 88db1097, the checks of resumed segments and of relays passed again. With timed drives, three fills of four shards each ended in `ENOSPC` at 95 to 96%, and no call took over 28 s.
+
+The second checker excuses `EIO`, `ESTALE` or a failed command on a mount whose worker died during that series of calls, and then ignores the affected paths: 63 in the first run. Its calls on one file are sequential or disjoint.
+Not covered: physical drives, other kernels, three failures, old drives, unknown callers, exports, the CSI driver, revoked credentials, a rollback, and two different protocol versions.
+
 ## Problem
 
 The runs in [power-loss.md](power-loss.md) were shorter, at most 78% full, and older than much of the code. The last of three [earlier checks](#the-earlier-checks) ended on commit

@@ -88,3 +88,23 @@ After each of 26 restarts, that file was complete, and was the last acknowledged
 
 No real power loss has run since release 2004859. Commit marks, the rejoin without a timeout, resumed segments, credit and clones have all added writes whose flush matters.
 The question is whether each of them is on the disk before its acknowledgement, which a kill on one machine cannot show. It needs twelve storage machines, so that 8+2 can be rebuilt, and two for the mounts.
+
+Commit 88db1097 ran on twelve two-core virtual machines, each with two emulated drives of 160 zones of 512 KiB, and four shards. Two four-core machines ran three mounts each, with both workloads of the [final check](final-check.md#load), for eight minutes.
+The cluster was 69 to 74% full. Users wrote 5.6 GB, the cleaner copied 5 GB, and 67 workers were upgraded. Each start after a power loss deleted the node's log mark, as a reboot does.
+
+| Count | Fault |
+|---|---|
+| 7 | Power loss on all nodes: twice within 9 s, once while two were paused, and once while two were partitioned |
+| 6 | Power loss on two nodes, for 2 to 18 s |
+| 6 | Two nodes partitioned for 10 to 18 s: from all machines (2), from the mounts, from the other nodes, or in one direction (2) |
+| 2 | One client machine cut off; the cluster split into halves with one client each. Both for 10 s |
+| 4 | Two nodes paused (2), with slow disks, or with loss, delay, reordering and duplication |
+
+Then all nodes lost power again. After their start two lost it once more, and new mounts read every path back without them.
+
+**Neither checker found a violation or an unexpected error in 216,405 operations.** The longest took 21 s. The clients' clocks differed by 6 ms at the start and 4 ms at the end, and the bound was 15 ms.
+`fsck` was clean, a scrub found no damage, no process panicked, and `rejected_write_count` was 0 in 212 samples. Ten restores from the trash were refused, because it no longer had the files.
+
+For the control, the nodes ran with `fsync` and `fdatasync` as no-ops, and all lost power after 5 s of load. The checker then reported 74 lost writes, 47 violations of atomic rename and five others.
+
+No node was destroyed, and no mount lost power. A power loss here tears no block, and processor speeds differ between these machines by up to a factor of two.

@@ -215,3 +215,10 @@ The same reviewer read every removed or changed line of a test. The Rust tests g
 | 19 scenarios with shared helpers (419e146d), `padded_records_do_not_stall`, the tests of the shard's state, of relays and of the benchmarks | As strict or stricter. Statements moved, or use the new accessors |
 
 The fix of K416 (d71b693d) was only read, and is sound. A delegate or a node without replicas resets the unreadable zone unconditionally, which equals a replaced data drive.
+
+Two tests of leaders' handovers had been committed in a form that failed, and were changed after 88db1097. Both changes were only read.
+
+| Test | Verdict |
+|---|---|
+| `own_link_is_slow_only_after_a_second_stall` (ecc5625a) | Sound. It first records a second of normal replies, and keeps both assertions. Stalls in a link's first samples are not covered |
+| `leaders_rarely_hand_over_if_all_voters_pause_in_bursts` (feea5404) | **Looser.** It failed with three new terms, and now allows two handovers and any number of elections. A pause beyond the lease must cause an election, so the old limit was wrong, but a fault that causes needless elections under pauses would now pass. It is stricter in counting the handovers of all groups, and the variant with slow links still limits the terms |

@@ -65,6 +65,9 @@ after. Both had outliers above 2.5 s on the loaded machine.
 
 The mount also purges every 32 s while it has over 128 MiB. Without that, an idle mount kept 727 MiB after 512 writers and 8 readers; now it keeps 198 MiB. Its peak was 909 to 928 MiB in those two runs.
 
+Above its limit, the mount purges every 2 s. Growth of less than 32 MiB used to wait for the periodic purge, and `memory_stays_within_cap.py` once found 130 MiB with a cap of 128 after 15 s of idleness, on a loaded host.
+Four other runs had 98 to 115 MiB. That this wait caused the failure follows from the code, and was not observed. The cost of the further purges was not measured.
+
 ## Measured peaks
 
 Peak resident memory of one mount with a cap of 1 GiB, at true sizes with HDD timing, on a loaded machine. The last two columns are from a

@@ -70,6 +70,8 @@ async fn purge_on_growth(
     const MIN_GROWTH_BYTES: u64 = 32 << 20;
     /// As long as the allocator keeps free memory in a busy process.
     const PURGE_INTERVAL: Duration = Duration::from_secs(32);
+    /// Growth of less than `MIN_GROWTH_BYTES` keeps a process above `limit_bytes` for this long.
+    const EXCESS_PURGE_INTERVAL: Duration = Duration::from_secs(2);
     let (mut lowest_bytes, mut interval) = (0, CHECK_INTERVAL);
     let mut purge_time = tokio::time::Instant::now();
     loop {
@@ -78,8 +80,12 @@ async fn purge_on_growth(
             continue;
         };
         lowest_bytes = resident_bytes.min(lowest_bytes);
+        let purge_interval = match resident_bytes > limit_bytes {
+            true => EXCESS_PURGE_INTERVAL,
+            false => PURGE_INTERVAL,
+        };
         if resident_bytes > limit_bytes.max(lowest_bytes + MIN_GROWTH_BYTES)
-            || resident_bytes > 2 * OVERHEAD_BYTES && purge_time.elapsed() >= PURGE_INTERVAL
+            || resident_bytes > 2 * OVERHEAD_BYTES && purge_time.elapsed() >= purge_interval
         {
             purge();
             purge_time = tokio::time::Instant::now();
@@ -222,6 +228,22 @@ mod tests {
         let task = purge_on_growth(800 << 20, || Some(get_resident_mib() << 20), purge);
         let Err(_) = tokio::time::timeout(Duration::from_millis(200), task).await;
         assert_eq!(peaks_mib, [850, 835, 835, 835, 835]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn process_slightly_above_its_limit_returns_freed_memory_soon() {
+        let (start_time, is_purged) = (Instant::now(), Cell::new(false));
+        let get_resident_mib = || match start_time.elapsed().as_secs() {
+            1.. if !is_purged.get() => 130,
+            _ => 120,
+        };
+        let task = purge_on_growth(
+            128 << 20,
+            || Some(get_resident_mib() << 20),
+            || is_purged.set(true),
+        );
+        let Err(_) = tokio::time::timeout(Duration::from_secs(3), task).await;
+        assert_eq!(get_resident_mib(), 120);
     }
 
     #[tokio::test(start_paused = true)]

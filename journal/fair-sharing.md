@@ -65,7 +65,9 @@ These runs used one aged `model-small` on 8 cores of a loaded host, with 45bad60
 | `samples,writes,scans` | The square | 0 | 4.1 and 57 s |
 | The same | Unbounded: users wrote 0.3 MB/s in all | 0 | The next had not ended after two minutes |
 
-The old delay left each pair of mount and shard four stripes a second, which for four mounts already exceeds the cleaner's rate. The square is kept. The phases were successive and not alternating, so the size of its gain is uncertain.
+The old delay left each pair of mount and shard four stripes a second, which for four mounts already exceeds the cleaner's rate. The phases were successive and not alternating, so the size of the square's gain is uncertain.
+
+**The square (6120f707) was reverted.** With it, a write exceeded the limit of `writes_take_under_5_s_while_two_nodes_are_ten_times_slower`, whose longest takes 4.3 s without it. The builds from 6120f707 to the revert, including 88db1097, have it.
 
 **What stands in the way of T13** is the last row. Beside unpaced random reads the cleaner copied 2.7 MB/s, which is 6% of the drives' time, although its class may take 27%. Each of its 12 copies took about 35 s, because each step waits for the busiest of 20 drives.
 With victims that are 87% live, that frees 0.4 MB/s, and the job alone needs 2. Giving the cleaner full priority made it 1.8 times as fast in the simulator, and cost the readers 11 points of their pace.

@@ -6,15 +6,13 @@ use shinglefs_placement::Placer;
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::grant::GrantStripe;
 
-/// The unit of delay is the time that a writer's unsent bytes take at this share of one drive's rate.
-const DRIVE_SHARE: f64 = 0.5;
-const MAX_UNIT_SECONDS: f64 = 1.0;
+/// A paced writer keeps at least this share of the rate of one drive.
+const MIN_DRIVE_SHARE: f64 = 0.5;
 /// Bounds what pacing adds to a flush.
-const MAX_STRIPE_DELAY: Duration = Duration::from_secs(10);
+const MAX_STRIPE_DELAY: Duration = Duration::from_secs(1);
 
 /// A burst of n segments leaves the last n writable ones to others, up to the lower watermark. The
-/// delay of its requests rises with the square of the number that is missing, so that such writers
-/// together reach the cleaner's rate while segments remain; see `journal/fair-sharing.md`.
+/// delay of its requests rises with the share of them that is missing.
 pub(crate) fn compute_delay(request: &GrantStripe, placer: &Placer) -> Duration {
     let (usage, parameters) = (&placer.usage, placer.map.parameters);
     let kept_count = (request.burst.sent_bytes / parameters.max_segment_payload_bytes())
@@ -26,9 +24,8 @@ pub(crate) fn compute_delay(request: &GrantStripe, placer: &Placer) -> Duration 
     {
         return Duration::ZERO;
     }
-    let missing_count = (kept_count - usage.writable_segment_count) as f64;
-    let unit_seconds =
-        request.burst.unsent_bytes as f64 * usage.median_seconds_per_byte / DRIVE_SHARE;
-    let seconds = unit_seconds.min(MAX_UNIT_SECONDS) * missing_count.powi(2) / kept_count as f64;
-    Duration::from_secs_f64(seconds).min(MAX_STRIPE_DELAY)
+    let missing_fraction = 1.0 - usage.writable_segment_count as f64 / kept_count as f64;
+    let seconds =
+        request.burst.unsent_bytes as f64 * usage.median_seconds_per_byte / MIN_DRIVE_SHARE;
+    Duration::from_secs_f64(missing_fraction * seconds.min(MAX_STRIPE_DELAY.as_secs_f64()))
 }

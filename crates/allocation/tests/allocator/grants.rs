@@ -117,13 +117,12 @@ fn writer_without_a_pause_leaves_the_last_segments_to_a_burst() {
             sent_bytes: 10 * model.map.parameters.max_segment_payload_bytes(),
             unsent_bytes: 4 * model.map.parameters.max_stripe_payload_bytes() as u64,
         },
-        wait_duration: 15 * TICK,
         ..model.build_request(BULK, 0)
     };
     let paced = model.send_request(request);
     model.grant_stripe(BULK, 1);
-    // Five of the eight segments below the lower watermark are missing, which gives a delay of 25/8 s.
-    model.advance_time(16 * TICK);
+    // Five of the eight segments below the lower watermark are missing.
+    model.advance_time(6 * TICK);
     assert!(paced.is_empty());
     model.advance_time(TICK);
     assert!(!paced.is_empty());

@@ -7,7 +7,7 @@ The host is an idle virtual machine with 32 vCPUs (AMD EPYC) and 128 GiB, and th
 
 Five earlier attempts at these measurements ran out of time, because each run aged a cluster or reused one that the previous run had changed.
 Now the model is aged once with `--keep`. Each run gets a copy of the stopped cluster in its own mount, network and pid namespaces, so runs are independent, and a timeout removes all their processes.
-The main job keeps 3.3 cores busy on average, so two to four clusters ran at once on disjoint sets of 7 to 16 cores. They share the caches and the memory bus. The peers and the profile `hdd` had the host alone.
+The main job keeps 3.3 cores busy on average, so up to four clusters ran at once on disjoint sets of 7 to 16 cores. They share the caches and the memory bus. The peers and the profile `hdd` had the host alone.
 
 Every byte that a run reads is verified. Unless stated, the final read of all other files was skipped. Times are in seconds, in the order of the rounds.
 
@@ -109,3 +109,69 @@ The steps of `scripts/peers/compare posix` ran in three rounds, each with both c
 | | 0.41, 26.3 | 2.46, 7.1 | 0.53, 0.59 | 1.96, 7.83 | 10.6, 28.2, 10.6, 15.9 |
 
 The first runs of a4452cf6 and CephFS were probably slow because the virtual machine touched that memory for the first time. In the last round, the vCPUs waited 182 s for their host.
+
+## 88db1097
+
+This commit includes 6120f707, which was reverted afterwards because it broke a fault test. Nothing was measured after that.
+
+Each commit aged one model, both at once, which took 530 s. The alternating runs used copies of a4452cf6's, and all others copies of 88db1097's. Three or four clusters ran at once, on 7 to 11 cores each.
+
+| `standard`, alternating; all valid | a4452cf6 | 88db1097 |
+|---|---|---|
+| | 0.72 0.56 0.69 0.63 0.56 | 0.62 0.64 0.60 0.61 0.54 |
+| | 0.70 0.62 0.63 0.63 0.66 | 0.70 0.57 0.65 0.58 0.57 |
+| | 0.67 0.59 0.58 0.61 0.60 | 0.72 0.60 **0.78** 0.58 0.57 |
+
+The medians are 0.58 to 0.61 against 0.60 to 0.63, so the runs show no difference. One checkpoint missed T1.
+
+| Run on the model | Result | Readers: overall, worst 10 s, p99 |
+|---|---|---|
+| T1: valid, and all 10.7 GB verified | 0.69 0.62 0.59 0.64 0.57 0.68 0.62 0.59 0.60 0.61 0.62 0.55 0.64 0.57 0.60 0.62 0.62 0.59 0.56 0.58 | 100%, 98%, 0.04 |
+| T2's faults, seed 1 | 0.67 0.62 0.75 0.69 0.69 0.67 0.64 0.71 0.67 0.66 0.64 0.71 0.58 0.57 0.68 0.72 0.59 0.76 0.70 0.65 | 100%, **87%**, 0.10 |
+| T13 with `--upgrade`, stopped after 790 s | **3.92 10.9 26.3 19.4 38.6 32.0 25.7** | Not reported |
+| T13 with faults, stopped after 790 s | **5.54** 1.77 2.18 **15.5** | Not reported |
+| `--competitor samples` | 0.83 0.67 0.62 0.62; the slowest reader had **32%** | **92%**, 84%, 1.6 |
+| `--competitor streams` | 0.69 0.57 0.61 0.59; 99.9% | 100%, **87%**, 0.98 |
+| `--competitor writes` | **3.69** 1.40 1.63 1.42; 99.9% | 100%, **74%**, 0.55 |
+| `directory`; `shared-file` | 0.71 0.60; 0.65 0.68 | Guard met |
+| `wide`; `narrow` | 0.80 0.67; 0.86 0.89 | Guard met |
+| `many-files` | **2.12** 1.99 1.75 1.83 1.94 | Guard met |
+| `jobs` | **4.61 3.82 3.35 3.04** | 100%, **84%**, 0.77 |
+| `large`, stopped after 150 s | **41.3 48.3** | Not reported |
+| `bench restore` | **1.55 1.91 0.89 3.98 0.82** | Guard met |
+| With `--slices 4` | **1.68 1.83 1.47 2.46 2.01** | Guard met |
+| `bench corpus`, extrapolated | Large 230 GB/s, mixed 123 GB/s, small 84,800/s: 81, 62 and 64% of the roofline | |
+| `bench rebuild --checkpoint-interval 20` | 66 s, or 0.63 h for 17 TB and 14.6 h for a node | Guard met |
+| `bench rebuild --whole-node`, stopped after 175 s | 1 MiB/s, with 444 MiB left | Not reported |
+
+**T13 is still missed.** Slowing sustained writers did not keep segments writable: both runs ended with 0 of a target of 41, and the worst checkpoints waited 38.3 and 14.6 s for space. No call of a job failed.
+`local upgrade` restarted all nodes and upgraded 20 mounts. It then failed at the first mount of the other user, whose buffered writes did not commit within 60 s; the old worker continued.
+The rounds were up to six minutes apart, for a reason that was not traced. These two runs kept their 9 cores 87% busy, mostly for the unpaced scans by the earlier runs' figures, so CPU time may have contributed.
+
+**Several figures are worse than with 45bad60f**: restores, `jobs`, `large`, large files of the corpus, and checkpoints beside writes. These are single runs, and no cause was traced.
+The two differ in the prefetches (8ae03fe0), the cleaner (80136906), the staging drives (c35c8dfc) and the slowing of sustained writers (6120f707), and so in their aged state too. The busiest drive of the large files worked 1.21 times the mean, against 1.06.
+
+`bench job-start` took 2.03 s from the local disk, 10.5 s cold, 8.5 s warm, 10.6 s on three more mounts, and 8.6 s sealed. Four mounts read one cold file of 234 MB in 0.49 s, for which the drives read 235 MB.
+The installation on the mount took three minutes, which also explains the earlier timeout. The run was stopped after 360 s, during the selective reads.
+
+| | Checkpoint GB/s, CPU s/GB | Restore GB/s, CPU s/GB | Stream write, read | Small write, read | Create, stat, rename, unlink |
+|---|---|---|---|---|---|
+| a4452cf6 | 4.13, 6.3 | 4.82, 6.1 | 1.36, 1.20 | 2.65, 7.46 | 6.00, 18.1, 5.06, 6.99 |
+| | 3.62, 6.9 | 4.35, 6.7 | 1.16, 1.04 | 2.50, 6.92 | 4.98, 15.3, 4.43, 6.22 |
+| | 3.91, 6.6 | 4.44, 6.5 | 1.09, 0.99 | 2.42, 7.30 | 5.57, 16.6, 4.50, 6.18 |
+| 88db1097 | 3.96, 6.5 | 4.59, 6.3 | 1.23, 1.11 | 2.15, 7.47 | 5.75, 16.9, 4.26, 5.64 |
+| | 3.65, 7.0 | 4.37, 6.7 | 1.23, 1.22 | 2.33, 7.54 | 5.96, 17.3, 4.29, 6.03 |
+| | 4.09, 6.3 | 4.60, 6.4 | 1.34, 1.17 | 2.44, 7.64 | 6.15, 18.2, 4.53, 6.08 |
+| CephFS | 1.85, 14.9 | 2.84, 8.2 | 0.54, 0.64 | 1.43, 1.46 | 3.01, 2.09, 1.43, 1.31 |
+| | 1.85, 14.7 | 2.91, 8.2 | 0.57, 0.64 | 1.45, 1.53 | 3.35, 1.99, 1.49, 1.42 |
+| | 1.83, 15.2 | 2.91, 8.2 | 0.58, 0.65 | 1.50, 1.54 | 3.18, 2.05, 1.49, 1.44 |
+| GlusterFS | 1.09, 24.1 | 1.30, 20.2 | 0.33, 0.46 | 0.65, 0.97 | 1.29, 4.40, 1.55, 2.31 |
+| | 1.13, 23.5 | 1.31, 20.2 | 0.30, 0.45 | 0.66, 0.98 | 1.28, 4.60, 1.62, 2.42 |
+| | 1.07, 24.4 | 1.28, 20.1 | 0.31, 0.46 | 0.68, 0.98 | 1.29, 4.55, 1.59, 2.37 |
+| MooseFS | 0.82, 21.1 | 5.25, 5.0 | 0.55, 0.66 | 2.33, 9.97 | 15.4, 31.1, 11.3, 16.7 |
+| | 0.85, 21.4 | 4.84, 5.4 | 0.58, 0.61 | 2.36, 9.76 | 14.6, 27.8, 10.9, 16.0 |
+| | 0.81, 21.7 | 4.90, 5.0 | 0.53, 0.64 | 2.37, 9.84 | 14.3, 31.1, 10.9, 15.9 |
+
+Small writes, renames and unlinks are 3% to 7% slower than with a4452cf6, as they were with c35c8dfc. The other rates are equal or up to 13% higher.
+
+Not run: T6, T5's single thread, T12, the drive model `smr`, and the readers' pace of T13. The benchmark prints that pace only after the last round and the last upgrade.

@@ -221,3 +221,14 @@ They ran on a build just before 8f5a3cba, and the run was then stopped. Five fai
 | 10200006 | A resumed segment copied parity with a flipped bit under a valid CRC (I2) | Fixed: that column is computed. The seed passes, and has no directed test |
 | 10200095, 10200313, 10200449 | One zone is never freed. In the first two, a node rereads two unreadable blocks every 5 s, by their size and interval those of its commit marks | Fixed (K416, [lost-state.md](lost-state.md#unreadable-marks)). The three seeds pass |
 | 10200465 | After 37 s of silence, a locked writer gets `WriteConflict`, where the model permits only an expired session | The model was too narrow. Seeds 10300004 and 10300129 of 3efab005 showed the same; in the first, the host's sessions had expired during the call. That is the documented drop of writes after a cut-off of 30 s, and the model now permits it for the locked file, after a session has expired. A first version permitted it in all workloads, which a review found to hide a false conflict on a file with one writer |
+
+## Seeds from 10300000 and 10400000
+
+| Code | Seeds | Failures |
+|---|---|---|
+| 3efab005 | About 200, from 10300000 | Three with the write conflict above. 10300083 was a deadlock of durable stripes that held the space of an earlier one, which 83dfd915 fixes. 10300097 exceeded its timeout on the overloaded host, and passed alone |
+| 88db1097 | 621, from 10400000 | None. 14 further seeds were stopped unfinished |
+| 88db1097, `--liveness` | 0 to 49 | Seed 38 ([K19](bugs/K19-writers-stall-beside-slow-nodes.md)) |
+
+**The planned 5,000 seeds did not run.** A seed takes about 20 CPU seconds, so they need 28 core-hours, and the host's cores went to the test suite. The profile is flat: no function takes over 3.1%.
+The second run used a profile-guided build with mimalloc, whose gain was not measured.

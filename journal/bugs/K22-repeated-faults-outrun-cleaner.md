@@ -34,6 +34,19 @@ The figures are from [one shard's share in the simulator](../cleaner-throughput.
 
 The count no longer falls, but stays near half of the target, where the cleaner doubles its copies. Twelve intervals do not show that it holds for hours.
 
+## Long runs on real processes
+
+Both had `bench checkpoint --profile model-small --scale 256 --zones-per-drive 128 --checkpoints 200` with two faults of all kinds in every second checkpoint, from seed 1, on a newly aged cluster.
+The host was overloaded by builds and tests. The first run had 8 cores of its own, and the second a higher priority. Both were stopped early, so neither has the final verification or the readers' figures.
+
+| Code | Checkpoints | Above 1.5 s | Median; worst | Writable segments, of about 42 |
+|---|---|---|---|---|
+| 3efab005 | 59 | 31, from the 26th on | The worst took 40.9 s, nearly all of it for space | 0 at the end |
+| 88db1097, aged by b6193d1d | 120 | 4, all with faults | 0.76 s; 2.28 s | Mostly 10 to 30, and 0 in five samples of about 120 |
+
+In the second run, no slowest rank of those four waited for space. Each had a fault of the shard's or the map's leader, and waited about 1.5 s for drives. **The target, 200 checkpoints within 1.5 s, is missed.**
+That build had the longer delay of sustained writers, which [was reverted](../fair-sharing.md#space).
+
 ## Test
 
 The scenario `K22`, which is expected to fail in some runs. It shows the slow checkpoints after a fault, but not their steady rise.

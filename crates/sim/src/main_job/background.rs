@@ -241,8 +241,29 @@ impl Background {
         (stream::repeat_with(choose_file).for_each_concurrent(WRITER_COUNT, replace_file)).await
     }
 
+    fn get_reader_pace(&self) -> f64 {
+        READER_BYTES_PER_SECOND * self.reader_count as f64 / READER_COUNT
+    }
+
+    /// Returns the readers' percentage of their pace, given their bytes in each of some seconds.
+    fn compute_reader_percent(&self, counts: &[usize]) -> f64 {
+        100.0 * counts.iter().sum::<usize>() as f64 / (self.get_reader_pace() * counts.len() as f64)
+    }
+
+    /// Returns that percentage for the worst window of the complete seconds so far.
+    pub fn find_worst_reader_percent(&self) -> f64 {
+        let statistics = self.statistics.lock();
+        let seconds = (self.observer.get_time_ms() - statistics.start_time_ms) as usize / 1000;
+        let mut counts = statistics.read_bytes_by_second.clone();
+        counts.resize(seconds, 0);
+        let percents =
+            (counts.windows(WINDOW_SECONDS)).map(|window| self.compute_reader_percent(window));
+        percents.fold(f64::NAN, f64::min)
+    }
+
     /// Describes the paces and latencies since [`Self::start_tasks`].
     pub fn summarize(&self, options: &MainJobOptions) -> String {
+        let worst_percent = self.find_worst_reader_percent();
         let mut statistics = self.statistics.lock();
         let seconds = (self.observer.get_time_ms() - statistics.start_time_ms) as usize / 1000;
         statistics.read_latencies_ms.sort_unstable();
@@ -251,22 +272,18 @@ impl Background {
         let Some(max_latency_ms) = latencies_ms.last() else {
             return "no readers and no churn".to_owned();
         };
-        let reader_pace = READER_BYTES_PER_SECOND * self.reader_count as f64 / READER_COUNT;
-        let get_percent = |counts: &[usize]| {
-            100.0 * counts.iter().sum::<usize>() as f64 / (reader_pace * counts.len() as f64)
-        };
-        let windows = statistics.read_bytes_by_second.windows(WINDOW_SECONDS);
+        let reader_pace = self.get_reader_pace();
+        let get_percent = |counts: &[usize]| self.compute_reader_percent(counts);
         let periods = statistics.read_bytes_by_second.chunks(WINDOW_SECONDS);
         let period_percents = Vec::from_iter(periods.map(get_percent));
         let churn_pace = CHURN_BYTES_PER_SECOND * options.get_load_share();
         let min_reader_bytes = statistics.read_bytes_by_reader.values().min().unwrap_or(&0);
         format!(
-            "readers: {:.1}% of their pace, {:.1}% in the worst {WINDOW_SECONDS} s, p99 {} ms, longest read {max_latency_ms} ms\n\
+            "readers: {:.1}% of their pace, {worst_percent:.1}% in the worst {WINDOW_SECONDS} s, p99 {} ms, longest read {max_latency_ms} ms\n\
              readers in each {WINDOW_SECONDS} s: {period_percents:.0?}%\n\
              churn: {:.1}% of its pace, longest replacement {} ms\n\
              slowest reader: {:.1}% of its pace; competitor: {} calls/s, {:.1} MB/s",
             get_percent(&statistics.read_bytes_by_second),
-            windows.map(get_percent).fold(f64::NAN, f64::min),
             latencies_ms[latencies_ms.len() * 99 / 100],
             100.0 * statistics.churn_bytes as f64 / (churn_pace * seconds as f64),
             statistics.max_replacement_ms,

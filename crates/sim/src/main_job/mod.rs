@@ -58,6 +58,11 @@ impl MainJob {
         }
     }
 
+    /// Returns the readers' percentage of their pace in their worst 10 s so far.
+    pub fn find_worst_reader_percent(&self) -> f64 {
+        self.background.find_worst_reader_percent()
+    }
+
     pub fn get_status(&mut self) -> ClusterStatus {
         (self.cluster).run_on_admin(async |auditor| auditor.get_status().await)
     }

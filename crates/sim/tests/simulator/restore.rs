@@ -1,6 +1,7 @@
 //! Restores on timed drives: 1/16 of the deployment, with sizes divided by 256.
 
 mod hot_files;
+mod paced_readers;
 mod selective_reads;
 mod small_files;
 

@@ -108,10 +108,9 @@ fn wrong_parity_is_repaired_when_its_segment_is_resumed() {
     write_files(&mut cluster, &list_lengths(0..2));
     let old = list_bulk_segments(&mut cluster).remove(0).layout;
     let nodes = list_column_nodes(&mut cluster);
-    for column in 8..10 {
-        let location = old.columns[column];
+    for (&location, &node) in old.columns[8..].iter().zip(&nodes[8..]) {
         find_drive(&cluster, location).flip_bit_under_crc(location.zone, 2, 77);
-        cluster.kill_process(nodes[column]);
+        cluster.kill_process(node);
     }
     cluster.run_for(Duration::from_secs(3));
     (nodes[8..].iter()).for_each(|&node| cluster.start_node(node));

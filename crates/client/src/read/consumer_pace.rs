@@ -29,11 +29,6 @@ const MIN_PAUSE_FRACTION: f64 = 0.25;
 const PAUSE_HISTORY_SECONDS: u64 = 20;
 const PACED_WEIGHT_FACTOR: NonZeroU16 = NonZeroU16::new(8).unwrap();
 const MIN_WINDOW_CELL_COUNT: u64 = 2;
-/// The window of a stream that is not paced holds what it has achieved in this time. So the drives' queues
-/// stay about that long, however many mounts read.
-const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
-/// The first replies of a restore understate its rate, and idle drives have served most of it after this time.
-const RAMP_SECONDS: f64 = 0.5;
 /// A longer gap between two reads interrupts the stream, and says nothing about its pace.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 /// An application that is not paced opens its next file within this time of a close.
@@ -99,7 +94,8 @@ impl ConsumerPace {
         requester
     }
 
-    /// Returns the bytes that the application consumes in `MAX_READ_SLACK`, within `share_bytes`.
+    /// Returns the bytes that the application consumes in `MAX_READ_SLACK`, within `share_bytes`. So the
+    /// drives' queues stay about that long, however many mounts read.
     /// A slow reader leaves a quarter of its share to the files that are opened next.
     pub fn limit_window(&self, share_bytes: u64, cell_bytes: u64) -> u64 {
         let paced_bytes = (MAX_READ_SLACK.as_secs_f64() / self.seconds_per_byte) as u64;
@@ -108,12 +104,8 @@ impl ConsumerPace {
             _ => paced_bytes.min(share_bytes / 4 * 3),
         };
         let achieved_rate = self.achieved_rate.get_rate().unwrap_or(f64::INFINITY);
-        let duration = match self.is_paced() {
-            true => MAX_READ_SLACK,
-            false => MAX_QUEUE_TIME,
-        };
         window_bytes
-            .min((achieved_rate * duration.as_secs_f64()) as u64)
+            .min((achieved_rate * MAX_READ_SLACK.as_secs_f64()) as u64)
             .max(MIN_WINDOW_CELL_COUNT * cell_bytes)
             .min(share_bytes)
     }
@@ -123,9 +115,9 @@ impl ConsumerPace {
         let age = self
             .start_time
             .map_or(0.0, |time| time.elapsed().as_secs_f64());
-        let max_seconds = age * (age / RAMP_SECONDS).max(1.0);
+        // The first replies of a restore understate its rate.
         let achieved_seconds = (self.achieved_rate.get_rate())
-            .map_or(0.0, |rate| (length_bytes as f64 / rate).min(max_seconds));
+            .map_or(0.0, |rate| (length_bytes as f64 / rate).min(age));
         // Half, so that a reader can double its rate.
         Duration::from_secs_f64(
             (length_bytes as f64 * self.seconds_per_byte).max(achieved_seconds / 2.0),
@@ -200,7 +192,7 @@ mod tests {
             }
             cell_counts.push(pace.limit_window(u64::MAX, CELL_BYTES) / CELL_BYTES);
         }
-        assert_eq!(cell_counts, [64, 3, 64]);
+        assert_eq!(cell_counts, [64, 7, 64]);
     }
 
     #[tokio::test(start_paused = true)]

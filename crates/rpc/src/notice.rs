@@ -1,6 +1,6 @@
 //! Lets a handler tell its caller that the call is blocked, without ending it.
 //!
-//! A notice is advisory. It is dropped if the connection's queue is full, and by a relay.
+//! A notice is advisory. It is dropped if the connection's queue is full.
 
 use tokio::sync::mpsc;
 

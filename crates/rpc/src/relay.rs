@@ -22,7 +22,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, Error, Request, Role, TrafficClass, codec, define_requests};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -95,6 +95,7 @@ struct RelayFinder {
     list_candidates: Box<ListCandidates>,
     /// The relay of each target that has one, and since when the target has had any.
     relays: RwLock<BTreeMap<Address, (Address, Instant)>>,
+    relay_added: Notify,
     search_permits: Semaphore,
     /// The last result of `list_candidates`, and its time.
     candidates: Mutex<Option<(Vec<Address>, Instant)>>,
@@ -109,6 +110,7 @@ impl RelayTable {
                 rpc,
                 list_candidates,
                 relays: RwLock::default(),
+                relay_added: Notify::new(),
                 search_permits: Semaphore::new(MAX_SEARCH_COUNT),
                 candidates: Mutex::default(),
                 direct_delays: Mutex::default(),
@@ -119,6 +121,17 @@ impl RelayTable {
 
     pub fn get_relay(&self, target: &Address) -> Option<Address> {
         Some(self.finder.relays.read().get(target)?.0.clone())
+    }
+
+    /// Returns as soon as `target` has a relay.
+    pub async fn wait_for_relay(&self, target: &Address) {
+        loop {
+            let relay_added = self.finder.relay_added.notified();
+            if self.get_relay(target).is_some() {
+                return;
+            }
+            relay_added.await;
+        }
     }
 
     /// Lists the targets that have had a relay for at least `min_duration`.
@@ -219,6 +232,7 @@ impl RelayFinder {
         let (start_time, mut next_relay) = (Instant::now(), Some(relay));
         while let Some(relay) = next_relay {
             (self.relays.write()).insert(target.clone(), (relay.clone(), start_time));
+            self.relay_added.notify_waiters();
             sleep(PING_INTERVAL).await;
             next_relay = self.find_relay(target, vec![relay.clone()]).await;
             if next_relay.is_none() {
@@ -234,7 +248,14 @@ impl RelayFinder {
             let channel = self.rpc.get_channel(&relay, Ping::TRAFFIC_CLASS);
             let ping = Ping::default();
             for _ in 0..RELAYED_PING_COUNT {
-                let call = relay_call(&channel, target, &ping, Vec::new(), RELAYED_PING_TIMEOUT);
+                let call = relay_call(
+                    &channel,
+                    target,
+                    &ping,
+                    Vec::new(),
+                    RELAYED_PING_TIMEOUT,
+                    None,
+                );
                 call.await.ok()?;
             }
             Some(relay)
@@ -266,6 +287,7 @@ pub(crate) async fn relay_call<R: Request>(
     request: &R,
     payload: Vec<Bytes>,
     timeout: Duration,
+    notices: Option<Arc<Notify>>,
 ) -> Reply {
     let call = RelayCall {
         target: target.clone(),
@@ -281,7 +303,9 @@ pub(crate) async fn relay_call<R: Request>(
         Role::Node => NodeRelayRequest::METHOD,
     };
     let frame = Frame::encode(method, FrameKind::Request, &call, payload)?;
-    let (body, payload) = channel.exchange_frames(frame, false, timeout, None).await?;
+    let (body, payload) = channel
+        .exchange_frames(frame, false, timeout, notices)
+        .await?;
     Ok((codec::decode(&body)?, payload))
 }
 
@@ -312,7 +336,7 @@ impl Router {
         let methods: BTreeSet<u16> = (methods.iter().copied())
             .filter(|&method| self.authorize_call(method, role).is_ok())
             .collect();
-        self.add_with_payload(move |RelayRequest::<ROLE>(call), payload| {
+        self.add_with_notices(move |RelayRequest::<ROLE>(call), payload, caller| {
             let RelayCall { target, method, .. } = &call;
             let channel = match methods.contains(method) && is_known(target) {
                 true => {
@@ -326,10 +350,16 @@ impl Router {
                 let mut frame =
                     Frame::from_encoded_request(call.method, &call.body, vec![payload])?;
                 frame.header.max_version = call.max_version;
-                let (body, payload) = channel?
-                    .exchange_frames(frame, false, call.timeout, None)
-                    .await?;
-                Ok((body, vec![payload]))
+                let (channel, notices) = (channel?, Arc::new(Notify::new()));
+                let exchange = channel.exchange_frames(frame, false, call.timeout, Some(notices.clone()));
+                let mut exchange = std::pin::pin!(exchange);
+                loop {
+                    tokio::select! {
+                        biased;
+                        reply = &mut exchange => return reply.map(|(body, payload)| (body, vec![payload])),
+                        () = notices.notified() => caller.send_notice(),
+                    }
+                }
             }
         });
     }

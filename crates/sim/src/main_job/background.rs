@@ -256,10 +256,13 @@ impl Background {
             100.0 * counts.iter().sum::<usize>() as f64 / (reader_pace * counts.len() as f64)
         };
         let windows = statistics.read_bytes_by_second.windows(WINDOW_SECONDS);
+        let periods = statistics.read_bytes_by_second.chunks(WINDOW_SECONDS);
+        let period_percents = Vec::from_iter(periods.map(get_percent));
         let churn_pace = CHURN_BYTES_PER_SECOND * options.get_load_share();
         let min_reader_bytes = statistics.read_bytes_by_reader.values().min().unwrap_or(&0);
         format!(
             "readers: {:.1}% of their pace, {:.1}% in the worst {WINDOW_SECONDS} s, p99 {} ms, longest read {max_latency_ms} ms\n\
+             readers in each {WINDOW_SECONDS} s: {period_percents:.0?}%\n\
              churn: {:.1}% of its pace, longest replacement {} ms\n\
              slowest reader: {:.1}% of its pace; competitor: {} calls/s, {:.1} MB/s",
             get_percent(&statistics.read_bytes_by_second),

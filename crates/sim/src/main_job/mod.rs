@@ -6,6 +6,7 @@
 mod background;
 mod checkpoint;
 mod competitor;
+mod drive_meter;
 mod options;
 mod rebuild;
 mod schedule;
@@ -19,6 +20,7 @@ use shinglefs_protocol::cluster::ClusterStatus;
 
 use self::background::Background;
 pub use self::checkpoint::CheckpointTimes;
+use self::drive_meter::DriveMeter;
 pub use self::options::MainJobOptions;
 use self::rebuild::RebuildMeter;
 pub use self::schedule::FaultOptions;
@@ -33,6 +35,7 @@ pub struct MainJob {
     pub cluster: Cluster,
     options: MainJobOptions,
     background: Background,
+    drive_meter: DriveMeter,
     checkpoint_count: usize,
 }
 
@@ -53,6 +56,7 @@ impl MainJob {
         cluster.network.set_latency(delay..=delay);
         let timeout = Duration::from_millis(options.retransmission_ms);
         cluster.network.set_retransmission_timeout(timeout);
+        let drive_meter = DriveMeter::start(&cluster);
         background.start_tasks(&cluster, &options);
         competitor::start_competitor(&cluster, &options, &background);
         cluster.run_for(WARM_UP_DURATION);
@@ -60,6 +64,7 @@ impl MainJob {
             cluster,
             options,
             background,
+            drive_meter,
             checkpoint_count: 0,
         }
     }
@@ -112,4 +117,5 @@ pub fn run_main_job(options: MainJobOptions, fault_options: &FaultOptions) {
         println!("{label}: {durations_ms:?} ms");
     }
     println!("{}", job.background.summarize(&options));
+    println!("{}", job.drive_meter.summarize(&job.cluster));
 }

@@ -83,7 +83,7 @@ impl Waiter {
 
     /// Returns the user in whose turn it is served, or `None` if it is served in any.
     fn find_turn_user(&self, now: Instant) -> Option<Requester> {
-        (self.requester).filter(|_| !self.is_hedge() && self.get_wait_duration(now) < MAX_TURN_WAIT)
+        (self.requester).filter(|_| !self.is_hedge() && self.get_wait_duration(now) < MAX_TURN_WAIT.mul_f64(std::env::var("TURNWAIT").map_or(1.0, |v| v.parse().unwrap())))
     }
 }
 

@@ -235,3 +235,5 @@ impl Client {
         result
     }
 }
+
+pub(crate) fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) } // KNOB

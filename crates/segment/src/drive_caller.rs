@@ -55,12 +55,12 @@ impl DriveCaller {
     }
 
     /// Makes one attempt, which ends early when the cluster map declares the drive unreadable.
-    pub(crate) async fn read_blocks(&self, request: &ReadBlocks) -> Result<Bytes> {
+    pub(crate) async fn read_blocks(&self, request: &ReadBlocks, column: u8) -> Result<Bytes> {
         let length_bytes = request.block_count as usize * BLOCK_SIZE_BYTES;
         let permit = (self.downlink.admit_transfer(length_bytes, length_bytes)).await;
         let (drive, start_time) = (request.location.drive, Instant::now());
         let deadline = start_time + request.slack;
-        let call = |timeout| self.call_drive_or_copy(request, timeout);
+        let call = |timeout| self.call_drive_or_copy(request, column, timeout);
         let has_timed_out = self.delays.lock().has_timed_out(drive);
         let is_available = self.estimate_delay(drive) != Delay::Unavailable;
         let result = tokio::select! {

@@ -217,7 +217,7 @@ impl NeighborReader {
             window.clone(),
         );
         tokio::spawn(inherit_requester(async move {
-            let _ = output.set(drives.read_blocks(&request).await.ok());
+            let _ = output.set(drives.read_blocks(&request, key.column).await.ok());
             let window = Arc::downgrade(&output);
             drop((drives, output));
             sleep(RETENTION).await;

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::drive_caller::DriveCaller;
 use crate::drive_delays::Delay;
-use crate::hedge_budget::HedgeBudget;
+use crate::hedge_budget::ReadHedgeBudget;
 use crate::stripe_read::{StripeRead, select_omitted_columns};
 use crate::suspects::SuspectReporter;
 
@@ -57,7 +57,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Clone)]
 pub struct SegmentReader {
     pub(crate) drives: Arc<DriveCaller>,
-    bypass_budget: Arc<HedgeBudget>,
+    bypass_budget: Arc<ReadHedgeBudget>,
     /// With one permit for each block of [`MAX_HEDGED_CELL_COUNT`] cells.
     hedge_permits: Arc<Semaphore>,
     max_cell_block_count: u32,
@@ -140,7 +140,7 @@ impl SegmentReader {
             hedge_permits: Arc::new(Semaphore::new(permit_count as usize)),
             max_cell_block_count,
             drives: Arc::new(DriveCaller::new(cluster)),
-            bypass_budget: Arc::new(HedgeBudget::new(BYPASSES_PER_READ, MAX_BYPASS_BURST)),
+            bypass_budget: Arc::new(ReadHedgeBudget::new(BYPASSES_PER_READ, MAX_BYPASS_BURST)),
             suspects: SuspectReporter::default(),
         }
     }
@@ -350,6 +350,7 @@ impl SegmentReader {
             })
         };
         if range.is_direct_read_allowed && !self.try_bypass_drive(layout, range) {
+            self.bypass_budget.record_start();
             let start_time = Instant::now();
             let deadline = start_time + range.slack;
             let hedge = async {
@@ -391,7 +392,7 @@ impl SegmentReader {
                 result = self.fetch_blocks(layout, range.column, range) => match result.map(verify) {
                     Ok(Some(bytes)) => {
                         if start_time.elapsed() <= MAX_UNQUEUED_LATENCY {
-                            self.bypass_budget.record_request();
+                            self.bypass_budget.record_unqueued_read();
                         }
                         return Ok(bytes);
                     }
@@ -630,7 +631,7 @@ impl SegmentReader {
             class: range.class,
             slack: range.slack,
         };
-        let read_blocks = || self.drives.read_blocks(&request);
+        let read_blocks = || self.drives.read_blocks(&request, column);
         let blocks = match &range.stripe {
             Some(stripe) if stripe.cell_block_count == request.block_count => {
                 let cell = &stripe.cells[usize::from(column)];

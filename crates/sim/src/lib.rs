@@ -26,3 +26,5 @@ pub use platform::observer::CrashTrigger;
 pub use run::{Outcome, run_seed};
 pub use workload::remove_tree;
 pub use workload::tenant::set_tree_quota;
+
+pub(crate) fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) } // KNOB

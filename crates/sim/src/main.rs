@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use futures::{StreamExt, stream};
-use shinglefs_sim::main_job::{FaultOptions, MainJobOptions, run_main_job};
+use shinglefs_sim::main_job::{FaultOptions, MainJobOptions, ReadPattern, run_main_job, run_read_benchmark};
 use shinglefs_sim::{Outcome, run_liveness_seed, run_seed};
 use tokio::process::Command;
 use tracing::Level;
@@ -52,6 +52,12 @@ enum Benchmark {
         options: MainJobOptions,
         #[command(flatten)]
         faults: FaultOptions,
+    },
+    /// Times unpaced reads on the main job's cluster, with no other load.
+    Reads {
+        pattern: ReadPattern,
+        #[command(flatten)]
+        options: MainJobOptions,
     },
 }
 
@@ -137,8 +143,11 @@ async fn run_range(seeds: Range<u64>, job_count: usize, arguments: &Arguments) -
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    if let Some(Benchmark::MainJob { options, faults }) = arguments.benchmark {
-        run_main_job(options, &faults);
+    if let Some(benchmark) = arguments.benchmark {
+        match benchmark {
+            Benchmark::MainJob { options, faults } => run_main_job(options, &faults),
+            Benchmark::Reads { pattern, options } => run_read_benchmark(options, pattern),
+        }
         return ExitCode::SUCCESS;
     }
     if let Some(seeds) = arguments.seeds.clone() {

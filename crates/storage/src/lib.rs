@@ -19,6 +19,7 @@ mod hot_blocks;
 mod load;
 mod mark_zones;
 mod neighbors;
+mod read_order;
 mod scheduler;
 mod service;
 mod state;
@@ -35,3 +36,5 @@ pub use mark_zones::{COMMIT_MARK_SEGMENT, MarkZones};
 pub use service::StorageService;
 pub use state::DriveFindings;
 pub use zones::{ZoneState, ZoneSummary};
+
+pub(crate) fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) } // KNOB

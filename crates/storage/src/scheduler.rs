@@ -32,13 +32,18 @@ const CLASSES: [IoClass; CLASS_COUNT] = [
 /// Of the write classes, against 1 for all other classes together.
 const BULK_WEIGHT: f64 = 3.0;
 const WRITE_WEIGHT: f64 = 3.0;
-/// Of prefetches in that group, while no bulk append is queued. Paced readers need over a quarter of
+/// Of prefetches in that group, unless bulk appends are borrowing their slack. Paced readers need over a quarter of
 /// the drives' time, and a burst that lasts for minutes must leave it to them.
 const PREFETCH_WEIGHT: f64 = WRITE_WEIGHT;
 /// Prefetches that are needed later yield to bulk appends. It covers a batch of appends and the reads
 /// that become due at about the same time.
 const BULK_DEADLINE_MARGIN: Duration = Duration::from_millis(300);
-/// The same for sustained appends and repair. It covers a reader's wait while those continue.
+/// After this much drive time of bulk appends, paced readers have little slack left to lend, and the appends
+/// count as sustained. No mount can tell that, since each may write only a small part of them.
+const MAX_BORROWED_TIME: Duration = Duration::from_millis(2500);
+/// The readers regain their slack while bulk appends take less than this share of the drive.
+const BORROWING_RATE: f64 = 0.25;
+/// The margin for sustained appends and repair. It covers a reader's wait while those continue.
 const SUSTAINED_DEADLINE_MARGIN: Duration = Duration::from_millis(1500);
 /// The other classes. Repair takes 8% of the time from saturating readers.
 const CLASS_WEIGHTS: [f64; OTHER_CLASS_COUNT] = [64.0, 128.0, 5.5, 24.0, 1.0];
@@ -91,6 +96,8 @@ pub(crate) struct Turn {
     pub class: IoClass,
     demand: Demand,
     is_burst: bool,
+    /// Whether prefetches yield to bulk appends until they are due.
+    is_slack_borrowed: bool,
 }
 
 impl Turn {
@@ -110,6 +117,7 @@ pub(crate) struct Scheduler {
     groups: FairShare<{ WRITE_CLASS_COUNT + 1 }>,
     classes: FairShare<OTHER_CLASS_COUNT>,
     repair_budget: TimeBudget,
+    borrowing_budget: TimeBudget,
     /// When a write of class `SmallWrite` last was served or none was queued.
     small_write_time: Instant,
 }
@@ -121,6 +129,11 @@ impl Scheduler {
             groups: FairShare::new([BULK_WEIGHT, WRITE_WEIGHT, WRITE_WEIGHT, 1.0]),
             classes: FairShare::new(CLASS_WEIGHTS),
             small_write_time: now,
+            borrowing_budget: TimeBudget::new(
+                BORROWING_RATE,
+                MAX_BORROWED_TIME.mul_f64(crate::knob("BORROW", 1.0) * (1.0 / BORROWING_RATE - 1.0)),
+                now,
+            ),
             repair_budget: TimeBudget::new(
                 max_repair_share * REPAIR_PACING_FACTOR,
                 MAX_REPAIR_CREDIT,
@@ -144,9 +157,11 @@ impl Scheduler {
         }
         let demand = *(self.users.find_next(competitors.iter())).expect("there is a competitor");
         let has_job = |class| demand.has_job(class) || system.has_job(class);
-        let margin = if has_job(IoClass::Bulk) {
+        let is_slack_borrowed = has_job(IoClass::Bulk) && self.borrowing_budget.is_available(now + Duration::ZERO);
+        let margin = if is_slack_borrowed {
             BULK_DEADLINE_MARGIN
-        } else if has_job(IoClass::Write)
+        } else if has_job(IoClass::Bulk)
+            || has_job(IoClass::Write)
             || has_job(IoClass::Repair) && self.repair_budget.is_available(now)
         {
             SUSTAINED_DEADLINE_MARGIN
@@ -160,6 +175,7 @@ impl Scheduler {
                 class,
                 demand,
                 is_burst: false,
+                is_slack_borrowed,
             }),
             None => Decision::Idle(
                 is_queued(IoClass::Repair).then(|| self.repair_budget.get_ready_time()),
@@ -174,6 +190,7 @@ impl Scheduler {
                 class,
                 demand: *demand?,
                 is_burst: true,
+                is_slack_borrowed: false,
             })
         };
         let is_writing =
@@ -229,7 +246,7 @@ impl Scheduler {
         let (class, drive_time) = (turn.class, drive_time.min(MAX_CHARGE));
         let group = WRITE_CLASS_COUNT.min(class as usize);
         let is_prefetch = class == IoClass::Read && turn.demand.has_prefetch;
-        let weight = match is_prefetch && !turn.demand.has_job(IoClass::Bulk) {
+        let weight = match is_prefetch && !turn.is_slack_borrowed {
             true => PREFETCH_WEIGHT,
             false => 1.0,
         };
@@ -243,6 +260,7 @@ impl Scheduler {
             _ => None,
         };
         match class {
+            IoClass::Bulk => self.borrowing_budget.charge_time(start, drive_time),
             IoClass::SmallWrite => self.small_write_time = start + drive_time,
             IoClass::Repair => self.repair_budget.charge_time(start, drive_time),
             _ => {}

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::demand::{Owner, get_uid, list_demands};
 use crate::health::HealthMonitor;
 use crate::load::Direction;
+use crate::read_order::ReadOrder;
 use crate::scheduler::{Decision, Scheduler};
 use crate::state::{
     BLOCK_BYTES, Job, Mutation, MutationJob, ReadJob, Reply, SharedDrive, get_block_offset,
@@ -33,8 +34,6 @@ const MAX_BATCH_TIME: Duration = Duration::from_millis(80);
 const READ_SLICE_COUNT: u64 = 8;
 /// A device that reads a slice faster is no hard disk, and joining the slices would only cost a copy.
 const MIN_READ_SLICE_TIME: Duration = Duration::from_millis(4);
-/// The deadlines of an unpaced reader's whole window lie within this time.
-const MAX_READ_REORDERING: Duration = Duration::from_millis(250);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// For an idle drive that was slow. It equals the interval of the reports.
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -56,7 +55,7 @@ pub(crate) struct Worker {
     shared: Arc<SharedDrive>,
     scheduler: Scheduler,
     health: HealthMonitor,
-    last_read_end: Option<(ZoneId, u64)>,
+    read_order: ReadOrder,
     /// The zone, generation and range of reads that failed slowly. They are not repeated, since the
     /// drive serves nothing else meanwhile.
     slow_failures: VecDeque<((ZoneId, u32), Range<u64>)>,
@@ -77,7 +76,7 @@ impl Worker {
             shared,
             scheduler: Scheduler::new(config.max_repair_share, Instant::now()),
             health,
-            last_read_end: None,
+            read_order: ReadOrder::default(),
             slow_failures: VecDeque::new(),
             slow_failure_expiry: Instant::now(),
         })
@@ -190,21 +189,15 @@ impl Worker {
         load.record_transfer(class, direction, length_bytes, start.elapsed());
     }
 
-    /// If the oldest job in the turn of `owner` is a read, takes it and the reads near it, and returns their range.
-    /// A read that needs no seek goes first if its deadline is not much later.
+    /// If the oldest job in the turn of `owner` is a read, takes the next read and those near it, and returns their range.
     fn take_reads(&mut self, class: IoClass, owner: Owner) -> Option<(Range<u64>, Vec<ReadJob>)> {
         let queue = &mut self.shared.state.lock().queues[class as usize];
         let jobs = queue.iter().filter(|job| job.is_in_turn(owner));
-        let Some(Job::Read(first)) = jobs.clone().next() else {
-            return None;
-        };
-        let mut candidates = jobs.map_while(|job| match job {
-            Job::Read(read) if read.deadline <= first.deadline + MAX_READ_REORDERING => Some(read),
-            _ => None,
+        let reads = jobs.map_while(|job| match job {
+            Job::Read(read) => Some(read),
+            Job::Mutation(_) => None,
         });
-        let first = candidates
-            .find(|read| Some((read.zone, read.range.start)) == self.last_read_end)
-            .unwrap_or(first);
+        let first = self.read_order.choose_read(reads, Instant::now())?;
         let (zone, mut range) = (first.zone, first.range.clone());
         let max_bytes = self.shared.max_transfer_bytes;
         let max_gap_bytes = self.shared.get_window_bytes();
@@ -229,7 +222,7 @@ impl Worker {
             range = join(&range, &read.range);
             reads.push(read);
         }
-        self.last_read_end = Some((zone, range.end));
+        self.read_order.last_read_end = Some((zone, range.end));
         Some((range, reads))
     }
 

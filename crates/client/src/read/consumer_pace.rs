@@ -1,27 +1,39 @@
-//! Estimates how fast an application consumes one inode when no read makes it wait.
+//! Estimates how fast an application consumes one stream of large files.
 //!
-//! Only the time between a reply and the next read counts. So an application that the drives
-//! limit appears as fast as a copy in memory, and its prefetches get little slack. That slack grows with
-//! the age of its stream, so a restore overtakes a loader that has long been waiting for the drives.
+//! Two rates bound that. Without any wait for the drives, only the time between a reply and the next
+//! read would count. The achieved rate includes the waits, and so slows the prefetching of all mounts
+//! while the drives are overloaded.
+//!
+//! A stream that spends a fair part of its time in pauses is *paced*. Its demand is bounded, but its data
+//! is spread unevenly, so it needs over half of some drives. Its reads get a higher weight, against other
+//! users and against the backlog of its own user's restore. It loses that if it stays behind.
 
+use std::num::NonZeroU16;
 use std::time::Duration;
 
 use shinglefs_protocol::drive::MAX_READ_SLACK;
+use shinglefs_protocol::share::Requester;
 use tokio::time::Instant;
 
 use super::readahead::MAX_WINDOW_CELL_COUNT;
+use super::recent_rate::RecentRate;
 
-/// The estimate covers about this many of the latest cells.
+/// The estimate from idle times covers about this many of the latest cells.
 const HISTORY_CELL_COUNT: f64 = 2.0;
 /// The time in which a thread copies a cell. It orders the prefetches of fast readers by distance.
 const MIN_CELL_SECONDS: f64 = 0.004;
 /// An application that spends this time on a cell, about 500 MB/s, is not merely copying it.
 const MIN_PACED_CELL_SECONDS: f64 = 0.016;
+const MIN_PAUSE_FRACTION: f64 = 0.25;
+/// It outlasts the catching up after a checkpoint.
+const PAUSE_HISTORY_SECONDS: u64 = 20;
+const PACED_WEIGHT_FACTOR: NonZeroU16 = NonZeroU16::new(8).unwrap();
 const MIN_WINDOW_CELL_COUNT: u64 = 2;
-/// A longer gap between two reads is a pause, and says nothing about the pace.
+/// A longer gap between two reads interrupts the stream, and says nothing about its pace.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
-/// An application opens its next file within this time of a close.
+/// An application that is not paced opens its next file within this time of a close.
 const MAX_REOPEN_TIME: Duration = Duration::from_millis(20);
+const MAX_CLOSED_STREAM_COUNT: usize = 64;
 
 #[derive(Default)]
 pub struct ConsumerPace {
@@ -30,76 +42,107 @@ pub struct ConsumerPace {
     idle_seconds: f64,
     read_bytes: f64,
     seconds_per_byte: f64,
-    /// When the first read after the last pause started, and the bytes that were read since.
-    stream: Option<(Instant, u64)>,
-    close_time: Option<Instant>,
+    /// When the first read after the last interruption started.
+    start_time: Option<Instant>,
+    /// In bytes per second, since `start_time`.
+    achieved_rate: RecentRate<{ MAX_READ_SLACK.as_secs() }>,
+    pause_fraction: RecentRate<PAUSE_HISTORY_SECONDS>,
 }
 
 impl ConsumerPace {
-    /// Records the start of a read.
-    pub fn record_read(&mut self, length_bytes: u64, cell_bytes: u64) {
+    pub fn is_unused(&self) -> bool {
+        self.activity_time.is_none()
+    }
+
+    /// Records the start of a read. Only a read that `is_prefetched` can end a pause: between its
+    /// random reads of one file, a thread may be waiting for others.
+    pub fn record_read(&mut self, length_bytes: u64, cell_bytes: u64, is_prefetched: bool) {
         let now = Instant::now();
+        let (length_bytes, cell_bytes) = (length_bytes as f64, cell_bytes as f64);
         let idle_time = self.activity_time.replace(now).map(|time| now - time);
-        let idle_time = idle_time.filter(|time| *time <= MAX_IDLE_TIME);
-        let stream = self.stream.filter(|_| idle_time.is_some());
-        let (start_time, stream_bytes) = stream.unwrap_or((now, 0));
-        self.stream = Some((start_time, stream_bytes + length_bytes));
-        let decay = (-(length_bytes as f64) / (HISTORY_CELL_COUNT * cell_bytes as f64)).exp();
-        self.idle_seconds = self.idle_seconds * decay + idle_time.unwrap_or_default().as_secs_f64();
-        self.read_bytes = self.read_bytes * decay + length_bytes as f64;
-        self.seconds_per_byte = self.idle_seconds / self.read_bytes.max(cell_bytes as f64);
-        self.seconds_per_byte = self
-            .seconds_per_byte
-            .max(MIN_CELL_SECONDS / cell_bytes as f64);
+        let idle_seconds = match idle_time.filter(|time| *time <= MAX_IDLE_TIME) {
+            Some(time) => time.as_secs_f64(),
+            None => {
+                (self.start_time, self.achieved_rate) = (Some(now), RecentRate::default());
+                0.0
+            }
+        };
+        self.achieved_rate.add_sample(length_bytes, now);
+        let decay = (-length_bytes / (HISTORY_CELL_COUNT * cell_bytes)).exp();
+        self.idle_seconds = self.idle_seconds * decay + idle_seconds;
+        self.read_bytes = self.read_bytes * decay + length_bytes;
+        self.seconds_per_byte = (self.idle_seconds / self.read_bytes.max(cell_bytes))
+            .max(MIN_CELL_SECONDS / cell_bytes);
+        let is_pause = is_prefetched && self.seconds_per_byte * cell_bytes >= MIN_PACED_CELL_SECONDS;
+        (self.pause_fraction).add_sample(if is_pause { idle_seconds } else { 0.0 }, now);
     }
 
-    /// Whether the application has recently paused between its reads.
-    pub fn is_paced(&self, cell_bytes: u64) -> bool {
-        self.seconds_per_byte * cell_bytes as f64 >= MIN_PACED_CELL_SECONDS
+    pub fn record_completion(&mut self) {
+        self.activity_time = Some(Instant::now());
     }
 
-    /// Returns the bytes that the application consumes in `MAX_READ_SLACK`, within `share_bytes`.
-    /// A slow reader leaves a quarter of its share to the files that are opened next.
+    fn is_paced(&self) -> bool {
+        self.pause_fraction.get_rate() > Some(crate::knob("PFRAC", MIN_PAUSE_FRACTION))
+    }
+
+    /// Returns `requester` with the weight of the stream's reads.
+    pub fn adjust_weight(&self, mut requester: Requester) -> Requester {
+        if self.is_paced() {
+            requester.weight = requester.weight.saturating_mul(PACED_WEIGHT_FACTOR);
+        }
+        requester
+    }
+
+    /// Returns the bytes that the application consumes in `MAX_READ_SLACK`, within `share_bytes`. That also
+    /// bounds the drives' queues. A slow reader leaves a quarter of its share to the files that are opened next.
     pub fn limit_window(&self, share_bytes: u64, cell_bytes: u64) -> u64 {
         let paced_bytes = (MAX_READ_SLACK.as_secs_f64() / self.seconds_per_byte) as u64;
         let window_bytes = match MAX_WINDOW_CELL_COUNT * cell_bytes {
             max_bytes if paced_bytes >= max_bytes => max_bytes,
             _ => paced_bytes.min(share_bytes / 4 * 3),
         };
+        let achieved_rate = self.achieved_rate.get_rate().unwrap_or(f64::INFINITY);
+        let seconds = if self.is_paced() { 4.0 } else { crate::knob("WIN", 2.0) };
         window_bytes
+            .min((achieved_rate * seconds) as u64)
             .max(MIN_WINDOW_CELL_COUNT * cell_bytes)
             .min(share_bytes)
     }
 
     /// Returns the time in which the application consumes `length_bytes`.
     pub fn estimate_time(&self, length_bytes: u64) -> Duration {
-        let achieved_time = self
-            .stream
-            .map_or(Duration::ZERO, |(start_time, stream_bytes)| {
-                start_time
-                    .elapsed()
-                    .mul_f64((length_bytes as f64 / stream_bytes as f64).min(1.0))
-            });
+        let age = self.start_time.map_or(0.0, |time| time.elapsed().as_secs_f64());
+        let achieved_seconds = (self.achieved_rate.get_rate())
+            .map_or(0.0, |rate| (length_bytes as f64 / rate).min(age * (age * crate::knob("CAP", 2.0)).max(1.0)));
         // Half, so that a reader can double its rate.
-        Duration::from_secs_f64(length_bytes as f64 * self.seconds_per_byte).max(achieved_time / 2)
+        Duration::from_secs_f64((length_bytes as f64 * self.seconds_per_byte).max(achieved_seconds / 2.0))
+    }
+}
+
+/// The streams whose file was closed just now, each with its user and that time.
+#[derive(Default)]
+pub struct ClosedStreams(Vec<(ConsumerPace, Option<u32>, Instant)>);
+
+impl ClosedStreams {
+    fn remove_ended_streams(&mut self) {
+        self.0.retain(|(pace, _, close_time)| match pace.is_paced() {
+            true => close_time.elapsed() < MAX_IDLE_TIME,
+            false => close_time.elapsed() < MAX_REOPEN_TIME,
+        });
     }
 
-    /// Returns the pace for the application's next file.
-    pub fn finish_file(&mut self) -> Self {
-        Self {
-            close_time: Some(Instant::now()),
-            ..std::mem::take(self)
+    pub fn add_stream(&mut self, pace: ConsumerPace, uid: Option<u32>) {
+        self.remove_ended_streams();
+        if self.0.len() < MAX_CLOSED_STREAM_COUNT {
+            self.0.push((pace, uid, Instant::now()));
         }
     }
 
-    /// Whether a first read of another file now probably comes from the same application.
-    pub fn is_continued(&self) -> bool {
-        self.close_time
-            .is_some_and(|time| time.elapsed() < MAX_REOPEN_TIME)
-    }
-
-    pub fn record_completion(&mut self) {
-        self.activity_time = Some(Instant::now());
+    /// Returns the stream that a first read of another file by `uid` probably continues.
+    pub fn take_stream(&mut self, uid: Option<u32>) -> Option<ConsumerPace> {
+        self.remove_ended_streams();
+        let index = self.0.iter().rposition(|(_, other, _)| *other == uid)?;
+        Some(self.0.remove(index).0)
     }
 }
 
@@ -111,11 +154,13 @@ mod tests {
 
     const CELL_BYTES: u64 = 1000;
 
+    const USER: Requester = Requester::with_default_weight(1);
+
     /// Reads 20 cells, and returns the estimated milliseconds per cell.
     async fn read_cells(pace: &mut ConsumerPace, idle_ms: u64, wait_ms: u64) -> f64 {
         for _ in 0..20 {
             sleep(Duration::from_millis(idle_ms)).await;
-            pace.record_read(CELL_BYTES, CELL_BYTES);
+            pace.record_read(CELL_BYTES, CELL_BYTES, true);
             sleep(Duration::from_millis(wait_ms)).await;
             pace.record_completion();
         }
@@ -126,7 +171,53 @@ mod tests {
     async fn estimate_follows_idle_time_or_half_the_achieved_pace_and_ignores_pauses() {
         let mut pace = ConsumerPace::default();
         assert_eq!(read_cells(&mut pace, 120, 50).await, 120.0);
-        assert_eq!(read_cells(&mut pace, 0, 500).await, 166.0);
+        assert!((230.0..=260.0).contains(&read_cells(&mut pace, 0, 500).await));
         assert_eq!(read_cells(&mut pace, 5000, 0).await, 4.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn window_shrinks_with_the_achieved_rate_and_recovers() {
+        let mut pace = ConsumerPace::default();
+        let mut cell_counts = Vec::new();
+        for (wait_ms, repeat_count) in [(10, 1), (500, 2), (10, 20)] {
+            for _ in 0..repeat_count {
+                read_cells(&mut pace, 0, wait_ms).await;
+            }
+            cell_counts.push(pace.limit_window(u64::MAX, CELL_BYTES) / CELL_BYTES);
+        }
+        assert_eq!(cell_counts, [64, 3, 64]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stream_keeps_its_weight_through_a_short_backlog_only() {
+        let (mut pace, mut weights) = (ConsumerPace::default(), Vec::new());
+        for (idle_ms, wait_ms) in [(4, 100), (900, 0), (0, 500), (0, 1500)] {
+            read_cells(&mut pace, idle_ms, wait_ms).await;
+            weights.push(pace.adjust_weight(USER).weight.get());
+        }
+        assert_eq!(weights, [100, 800, 800, 100]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn gaps_between_random_reads_give_no_weight() {
+        let mut pace = ConsumerPace::default();
+        for _ in 0..100 {
+            sleep(Duration::from_millis(500)).await;
+            pace.record_read(1, CELL_BYTES, false);
+        }
+        assert_eq!(pace.adjust_weight(USER), USER);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_paced_stream_continues_after_a_pause_and_only_for_its_user() {
+        let mut streams = ClosedStreams::default();
+        let [mut paced, mut unpaced] = [0; 2].map(|_| ConsumerPace::default());
+        read_cells(&mut paced, 120, 0).await;
+        read_cells(&mut unpaced, 0, 1).await;
+        streams.add_stream(paced, Some(1));
+        streams.add_stream(unpaced, Some(1));
+        sleep(Duration::from_millis(120)).await;
+        let actual = [2, 1, 1].map(|uid| Some(streams.take_stream(Some(uid))?.is_paced()));
+        assert_eq!(actual, [None, Some(true), None]);
     }
 }

@@ -12,9 +12,9 @@ mod consumer_pace;
 mod extent_cache;
 mod fingerprint;
 mod growth;
-mod paced_users;
 mod prefetch_cache;
 mod readahead;
+mod recent_rate;
 mod snapshot;
 
 use std::convert::Infallible;
@@ -29,6 +29,7 @@ use rangemap::RangeSet;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::file::GetExtents;
 use shinglefs_protocol::segment::Extent;
+use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::{Error, FileError, Result};
 use shinglefs_rpc::{get_requester, run_for_requester};
 use tokio::time::{Instant, sleep};
@@ -209,8 +210,9 @@ impl OpenInode {
             cache.backoff.record_file(readahead.uid, file_use);
         }
         cache.remove_inode(self.id);
-        if size_bytes > cache.cell_bytes() {
-            cache.last_pace = self.consumer_pace.get_mut().finish_file();
+        if size_bytes > cache.cell_bytes() && !readahead.is_unread() {
+            let pace = std::mem::take(self.consumer_pace.get_mut());
+            cache.closed_streams.add_stream(pace, readahead.uid);
         }
         if let Some(length_bytes) = self
             .readahead
@@ -278,10 +280,7 @@ impl OpenInode {
             let read_end = range.end.min(page.size_bytes.max(pending_end));
             let page_end = read_end.min(page.range.end);
             if position < page_end {
-                let requester = get_requester().map(|requester| {
-                    let cache = self.client.state.prefetch_cache.lock();
-                    cache.paced_users.adjust_weight(requester)
-                });
+                let requester = self.join_stream(page.size_bytes);
                 let read =
                     std::pin::pin!(self.read_page_cached(&page, position..page_end, &mut buffers));
                 run_for_requester(requester, read).await?;
@@ -292,6 +291,20 @@ impl OpenInode {
             }
             page = self.get_page(position).await?;
         }
+    }
+
+    /// Lets the first read of a large file continue a stream. Returns the requester with the stream's weight.
+    fn join_stream(&self, size_bytes: u64) -> Option<Requester> {
+        let requester = get_requester();
+        let mut cache = self.client.state.prefetch_cache.lock();
+        let mut pace = self.consumer_pace.lock();
+        if pace.is_unused()
+            && size_bytes > cache.cell_bytes()
+            && let Some(stream) = cache.closed_streams.take_stream(requester.map(|user| user.uid))
+        {
+            *pace = stream;
+        }
+        requester.map(|requester| pace.adjust_weight(requester))
     }
 
     /// Does what [`Self::read_page`] does, through the small read cache if that takes `range`.
@@ -366,20 +379,6 @@ impl OpenInode {
         };
         let cell_bytes = cache.cell_bytes();
         let length_bytes = range.end - range.start;
-        {
-            let mut pace = self.consumer_pace.lock();
-            if readahead.is_unread() && cache.last_pace.is_continued() {
-                *pace = std::mem::take(&mut cache.last_pace);
-            }
-            pace.record_read(length_bytes, cell_bytes);
-            if let Some(requester) = get_requester() {
-                (cache.paced_users).record_read(
-                    requester.uid,
-                    length_bytes,
-                    pace.is_paced(cell_bytes),
-                );
-            }
-        }
         let share_bytes = cache.get_max_window_bytes(length_bytes);
         classify_file(&mut readahead, &cache, &range, page.size_bytes);
         for unread in readahead.claim_whole_file(page.size_bytes, cell_bytes, share_bytes) {
@@ -395,6 +394,7 @@ impl OpenInode {
         let pieces = find_pieces(&cache);
         // A gap means that the data was evicted, relocated or not prefetched yet.
         let has_gap = pieces.iter().any(|piece| piece.source.is_none());
+        (self.consumer_pace.lock()).record_read(length_bytes, cell_bytes, !has_gap);
         self.fill_window(&mut readahead, &mut cache, page, &range, has_gap);
         if has_gap { find_pieces(&cache) } else { pieces }
     }

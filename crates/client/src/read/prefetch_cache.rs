@@ -25,9 +25,8 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::ConsumerPace;
 use super::backoff::Backoff;
-use super::paced_users::PacedUsers;
+use super::consumer_pace::ClosedStreams;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
@@ -92,12 +91,10 @@ pub struct PrefetchCache {
     /// The bytes that were fetched for each open inode and not read, evicted ones included.
     unread_bytes: BTreeMap<InodeId, u64>,
     pub backoff: Backoff,
-    pub paced_users: PacedUsers,
     next_sweep_time: Instant,
     /// The bytes that were read of the last partly read file, and when it was closed.
     pub last_slice: Option<(u64, Instant)>,
-    /// Of the large file that was closed last.
-    pub last_pace: ConsumerPace,
+    pub closed_streams: ClosedStreams,
 }
 
 impl PrefetchCache {
@@ -111,10 +108,9 @@ impl PrefetchCache {
             consumed_chunks: VecDeque::new(),
             unread_bytes: BTreeMap::new(),
             backoff: Backoff::default(),
-            paced_users: PacedUsers::default(),
             next_sweep_time: Instant::now(),
             last_slice: None,
-            last_pace: ConsumerPace::default(),
+            closed_streams: ClosedStreams::default(),
         }
     }
 

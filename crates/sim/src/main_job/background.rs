@@ -50,7 +50,7 @@ struct Statistics {
 #[derive(Clone)]
 pub(super) struct Background {
     directories: Arc<Vec<InodeId>>,
-    sizes_bytes: Arc<Vec<usize>>,
+    pub sizes_bytes: Arc<Vec<usize>>,
     reader_count: usize,
     observer: Arc<Observer>,
     statistics: Arc<Mutex<Statistics>>,
@@ -189,7 +189,7 @@ impl Background {
 
     async fn run_reader(self, client: Client, reader: usize) {
         let interval =
-            Duration::from_secs_f64(READ_BYTES as f64 * READER_COUNT / READER_BYTES_PER_SECOND);
+            Duration::from_secs_f64(READ_BYTES as f64 * READER_COUNT / READER_BYTES_PER_SECOND / crate::knob("PACE", 1.0));
         let phase = reader as f64 / self.reader_count as f64;
         let mut read_time = Instant::now() + interval.mul_f64(phase);
         // Readers that read their first files whole would all change files at once.
@@ -251,7 +251,7 @@ impl Background {
         let Some(max_latency_ms) = latencies_ms.last() else {
             return "no readers and no churn".to_owned();
         };
-        let reader_pace = READER_BYTES_PER_SECOND * self.reader_count as f64 / READER_COUNT;
+        let reader_pace = crate::knob("PACE", 1.0) * READER_BYTES_PER_SECOND * self.reader_count as f64 / READER_COUNT;
         let get_percent = |counts: &[usize]| {
             100.0 * counts.iter().sum::<usize>() as f64 / (reader_pace * counts.len() as f64)
         };

@@ -25,7 +25,7 @@ use crate::{Cluster, NodeFault};
 
 /// The time of the barrier, on the clock of [`NodeFault::start_ms`].
 pub(super) const LEAD_MS: u64 = 3000;
-const RANK_BYTES: usize = 120_000_000_000 / 512 / SCALE;
+pub(super) const RANK_BYTES: usize = 120_000_000_000 / 512 / SCALE;
 const WRITE_BYTES: usize = 1 << 20;
 const MAX_DURATION_MS: u64 = 300_000;
 const PARENT_NAME: &str = "checkpoints";

@@ -8,6 +8,7 @@ mod checkpoint;
 mod competitor;
 mod drive_meter;
 mod options;
+mod read_benchmark;
 mod rebuild;
 mod schedule;
 
@@ -22,6 +23,7 @@ use self::background::Background;
 pub use self::checkpoint::CheckpointTimes;
 use self::drive_meter::DriveMeter;
 pub use self::options::MainJobOptions;
+pub use self::read_benchmark::{ReadPattern, run_read_benchmark};
 use self::rebuild::RebuildMeter;
 pub use self::schedule::FaultOptions;
 use crate::Cluster;
@@ -42,20 +44,7 @@ pub struct MainJob {
 impl MainJob {
     /// Fills and ages a new cluster, and starts the readers and the churn.
     pub fn start(options: MainJobOptions) -> Self {
-        let mut cluster = Cluster::start(options.seed, options.get_cluster_options());
-        // Only the timers of nodes and ranks are on a checkpoint's path.
-        for host in &mut cluster.hosts[options.node_count + options.rank_mount_count..] {
-            let process = host.process.as_mut().expect("all hosts are running");
-            process.max_timer_delay_ms = crate::ClusterOptions::default().max_timer_delay_ms;
-        }
-        set_timing_enabled(&cluster, false);
-        checkpoint::create_parent_directory(&mut cluster);
-        let background = Background::create_files(&mut cluster, &options);
-        set_timing_enabled(&cluster, true);
-        let delay = Duration::from_millis(options.round_trip_ms.div_ceil(2));
-        cluster.network.set_latency(delay..=delay);
-        let timeout = Duration::from_millis(options.retransmission_ms);
-        cluster.network.set_retransmission_timeout(timeout);
+        let (mut cluster, background) = create_cluster(&options);
         let drive_meter = DriveMeter::start(&cluster);
         background.start_tasks(&cluster, &options);
         competitor::start_competitor(&cluster, &options, &background);
@@ -72,6 +61,26 @@ impl MainJob {
     pub fn get_status(&mut self) -> ClusterStatus {
         (self.cluster).run_on_admin(async |auditor| auditor.get_status().await)
     }
+}
+
+/// Returns a filled and aged cluster with its timing on, and its files.
+fn create_cluster(options: &MainJobOptions) -> (Cluster, Background) {
+    let mut cluster = Cluster::start(options.seed, options.get_cluster_options());
+    // Only the timers of nodes and ranks are on a checkpoint's path.
+    for host in &mut cluster.hosts[options.node_count + options.rank_mount_count..] {
+        let process = host.process.as_mut().expect("all hosts are running");
+        process.max_timer_delay_ms = crate::ClusterOptions::default().max_timer_delay_ms;
+    }
+    set_timing_enabled(&cluster, false);
+    checkpoint::create_parent_directory(&mut cluster);
+    let background = Background::create_files(&mut cluster, options);
+    fork_variants(); // KNOB
+    set_timing_enabled(&cluster, true);
+    let delay = Duration::from_millis(options.round_trip_ms.div_ceil(2));
+    cluster.network.set_latency(delay..=delay);
+    let timeout = Duration::from_millis(options.retransmission_ms);
+    cluster.network.set_retransmission_timeout(timeout);
+    (cluster, background)
 }
 
 fn set_timing_enabled(cluster: &Cluster, is_enabled: bool) {
@@ -112,6 +121,7 @@ pub fn run_main_job(options: MainJobOptions, fault_options: &FaultOptions) {
             println!("  {}", rebuild.finish_interval(&mut job));
         }
     }
+    job.cluster.run_for(Duration::from_secs_f64(crate::knob("TAIL", 0.0))); // KNOB
     for (label, mut durations_ms) in durations_ms {
         durations_ms.sort_unstable_by(|first, second| second.cmp(first));
         println!("{label}: {durations_ms:?} ms");
@@ -119,3 +129,5 @@ pub fn run_main_job(options: MainJobOptions, fault_options: &FaultOptions) {
     println!("{}", job.background.summarize(&options));
     println!("{}", job.drive_meter.summarize(&job.cluster));
 }
+
+#[allow(unsafe_code)] fn fork_variants() { unsafe extern "C" { fn fork() -> i32; fn wait(s: *mut i32) -> i32; fn dup2(a: i32, b: i32) -> i32; } let Ok(name) = std::env::var("RUN") else { return }; let mut running = 0; for variant in std::io::stdin().lines() { let variant = variant.unwrap(); unsafe { if running >= crate::knob("PAR", 3.0) as i32 { wait(std::ptr::null_mut()); running -= 1; } if fork() == 0 { for (k, v) in variant.split_whitespace().filter_map(|p| p.split_once('=')) { std::env::set_var(k, v); } let f = std::fs::File::create(format!("/tmp/reads/{name}:{}.txt", variant.replace(' ', ","))).unwrap(); let fd = std::os::fd::IntoRawFd::into_raw_fd(f); dup2(fd, 1); dup2(fd, 2); return; } running += 1; } } while unsafe { wait(std::ptr::null_mut()) } > 0 {} std::process::exit(0) } // KNOB

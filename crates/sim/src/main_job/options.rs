@@ -41,6 +41,9 @@ pub struct MainJobOptions {
     /// The round trip between any two hosts, rounded up to an even number.
     #[arg(long, default_value_t = 2)]
     pub round_trip_ms: u64,
+    /// The rate of every host's link before scaling.
+    #[arg(long, default_value_t = 100, value_parser = parse_count(1))]
+    pub link_gigabits: usize,
     /// The delay of a lost packet. It is 200 with the defaults of a kernel before Linux 6.15.
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
     pub retransmission_ms: u64,
@@ -119,6 +122,10 @@ impl MainJobOptions {
         (self.node_count * self.drives_per_node) as f64 / (80.0 * 24.0)
     }
 
+    pub(super) fn get_link_bytes_per_second(&self) -> f64 {
+        self.link_gigabits as f64 * 1e9 / 8.0 / SCALE as f64
+    }
+
     pub(super) fn get_cluster_options(&self) -> ClusterOptions {
         let create_timing_model = match self.is_shingled {
             true => TimingModel::for_shingled_disk,
@@ -143,7 +150,7 @@ impl MainJobOptions {
             },
             data_drive_timing: Some(create_timing_model(SCALE as u32)),
             metadata_drive_timing: Some(create_timing_model(1)),
-            link_bytes_per_second: Some(12.5e9 / SCALE as f64),
+            link_bytes_per_second: Some(self.get_link_bytes_per_second()),
             max_drive_latency_ms: 0,
             max_network_latency_ms: 0,
             max_timer_delay_ms: 1,

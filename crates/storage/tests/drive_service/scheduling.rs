@@ -4,6 +4,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, stream};
+use shinglefs_protocol::share::Requester;
+use shinglefs_rpc::run_for_requester;
 use shinglefs_storage::ReadCache;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -264,17 +267,87 @@ async fn measure_prefetch_lateness(fixture: &Fixture, location: ColumnLocation) 
 async fn paced_prefetches_are_on_time_beside_sustained_writes() {
     let fixture = start_with_cache(0).await;
     let source = fixture.write_column(1, 1000).await;
-    let write_for_ever = async {
-        for allocation in 2.. {
-            let location = fixture.write_column(allocation, 1000).await;
-            fixture.finish_column(location).await.unwrap();
-        }
-    };
     let lateness = tokio::select! {
         lateness = measure_prefetch_lateness(&fixture, source) => lateness,
-        () = write_for_ever => unreachable!(),
+        () = write_columns(&fixture, IoClass::Write) => unreachable!(),
     };
     assert_eq!(lateness, Duration::ZERO);
+}
+
+/// Fills zones for ever.
+async fn write_columns(fixture: &Fixture, class: IoClass) {
+    for allocation in 2.. {
+        let location = fixture.bind_column(allocation);
+        measure_append(fixture, location, 0..1000, class).await;
+        fixture.finish_column(location).await.unwrap();
+    }
+}
+
+/// Each of 1,500 mounts writes too little of a checkpoint to leave that class.
+#[tokio::test(start_paused = true)]
+async fn paced_prefetches_catch_up_beside_bulk_writes_that_never_end() {
+    let fixture = start_with_cache(0).await;
+    let source = fixture.write_column(1, 1000).await;
+    let lateness = tokio::select! {
+        lateness = measure_prefetch_lateness(&fixture, source) => lateness,
+        () = write_columns(&fixture, IoClass::Bulk) => unreachable!(),
+    };
+    assert!(lateness < Duration::from_millis(700), "{lateness:?}");
+}
+
+/// Keeps 150 reads of one user queued, and records their latencies.
+async fn read_backlog(fixture: &Fixture, weight: u16, latencies: &mut Vec<Duration>) {
+    let mut readers = Vec::new();
+    for allocation in 0..5 {
+        let location = fixture.write_column(u64::from(weight) + allocation, 1000).await;
+        readers.extend((0..30).map(|index| (location, index * 33)));
+    }
+    let read_block = async |(location, first_block)| {
+        let start = Instant::now();
+        let read = fixture.verify_blocks(location, first_block, 1, IoClass::Read);
+        run_for_requester(create_requester(weight), read).await.unwrap();
+        start.elapsed()
+    };
+    let reads = stream::iter(readers).cycle().map(read_block);
+    let mut reads = std::pin::pin!(reads.buffer_unordered(150));
+    while let Some(latency) = reads.next().await {
+        latencies.push(latency);
+    }
+}
+
+fn create_requester(weight: u16) -> Option<Requester> {
+    let weight = weight.try_into().unwrap();
+    Some(Requester { uid: 1, weight })
+}
+
+#[tokio::test(start_paused = true)]
+async fn paced_prefetches_are_on_time_beside_a_backlog_of_the_same_user() {
+    let fixture = start_with_cache(0).await;
+    let (source, mut latencies) = (fixture.write_column(1, 1000).await, Vec::new());
+    let prefetch_cells = async {
+        sleep(Duration::from_secs(15)).await;
+        let prefetches = measure_prefetch_lateness(&fixture, source);
+        run_for_requester(create_requester(800), prefetches).await
+    };
+    let lateness = tokio::select! {
+        lateness = prefetch_cells => lateness,
+        () = read_backlog(&fixture, 100, &mut latencies) => unreachable!(),
+    };
+    assert!(latencies.iter().max() > Some(&Duration::from_secs(2)));
+    assert_eq!(lateness, Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_higher_weight_leave_a_backlog_its_share() {
+    let fixture = start_with_cache(0).await;
+    let (mut low_latencies, mut high_latencies) = (Vec::new(), Vec::new());
+    tokio::select! {
+        () = read_backlog(&fixture, 100, &mut low_latencies) => unreachable!(),
+        () = read_backlog(&fixture, 800, &mut high_latencies) => unreachable!(),
+        () = sleep(Duration::from_secs(120)) => {}
+    }
+    let ratio = high_latencies.len() as f64 / low_latencies.len() as f64;
+    assert!((4.0..=8.0).contains(&ratio), "ratio={ratio}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,54 @@
+//! Chooses the next read of a turn. That is the one with the earliest deadline, with two exceptions.
+//!
+//! A read that needs no seek goes first if its deadline is not much later. And once reads are late, their
+//! deadlines give only the order of arrival, in which a paced stream would wait for the whole backlog of
+//! a restore. Its reads have a higher weight than the user's others, and go first when they are due.
+//!
+//! Invariant: the backlog gets at least its share by weight of the transfers.
+
+use std::time::Duration;
+
+use shinglefs_protocol::ZoneId;
+use tokio::time::Instant;
+
+use crate::state::ReadJob;
+
+/// The deadlines of an unpaced reader's whole window lie within this time.
+const MAX_READ_REORDERING: Duration = Duration::from_millis(250);
+/// A read is due this long before its deadline. It covers the reads that become due at about the same time.
+const DUE_MARGIN: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(crate) struct ReadOrder {
+    /// The zone and the offset at which the last transfer ended.
+    pub last_read_end: Option<(ZoneId, u64)>,
+    /// The consecutive transfers that went before a late read because of their weight.
+    overtaking_count: u16,
+}
+
+impl ReadOrder {
+    /// `reads` are in the order of their queue.
+    pub fn choose_read<'a>(
+        &mut self,
+        reads: impl Iterator<Item = &'a ReadJob> + Clone,
+        now: Instant,
+    ) -> Option<&'a ReadJob> {
+        let first = reads.clone().next()?;
+        let list_until = |time| reads.clone().take_while(move |read| read.deadline <= time);
+        let overtaking_count = std::mem::take(&mut self.overtaking_count);
+        let may_overtake = |read: &&ReadJob| {
+            (read.owner.zip(first.owner)).is_some_and(|(own, other)| {
+                own.weight > other.weight && overtaking_count < own.weight.get() / other.weight
+            })
+        };
+        if first.deadline + Duration::from_secs_f64(crate::knob("LATE", 0.0)) < now
+            && let Some(read) = list_until(now + DUE_MARGIN.mul_f64(crate::knob("DUE", 1.0))).find(may_overtake)
+        {
+            self.overtaking_count = overtaking_count + 1;
+            return Some(read);
+        }
+        list_until(first.deadline + MAX_READ_REORDERING)
+            .find(|read| Some((read.zone, read.range.start)) == self.last_read_end)
+            .or(Some(first))
+    }
+}

@@ -6,7 +6,8 @@
 //! - Under one epoch of a segment, no block is granted twice (I6).
 //! - A new epoch starts only where all columns have accepted the same number of blocks. So the blocks
 //!   below it are whole stripes (I2), whoever granted them.
-//! - A segment is sealed only after its durable stripes are released, or their sessions have ended.
+//! - A segment is sealed only after its durable stripes are released, or their sessions have ended. If a
+//!   drive has restarted or writers lack its zones, it is sealed earlier, and the stripes are written again.
 //! - Avoiding a drive is a preference. A writer that gets no other segment gets one on that drive (I13).
 
 mod drive_claims;
@@ -45,6 +46,8 @@ pub use task::{FenceTask, OpenTask, ResumeTask, Task};
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 /// A shard gives up its open segments without live bytes once a writer of another has waited this long.
 const EMPTY_SEGMENT_RELEASE_DELAY: Duration = Duration::from_secs(1);
+/// A commit that takes this long, while a write waits as long for space, probably waits for that write.
+const BLOCKED_COMMIT_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub type Reply<T> = oneshot::Sender<Result<T>>;
 
@@ -184,6 +187,7 @@ impl Allocator {
     pub fn advance_time(&mut self, tables: &impl ShardTables) {
         self.evict_segment();
         self.close_empty_segments(tables);
+        self.revoke_blocked_grants();
         // The longest wait gets the first of the segments that have been freed.
         let mut pools = Vec::from_iter(self.pools.values_mut());
         pools.sort_by_key(|pool| Reverse(pool.get_longest_wait(self.context.now)));
@@ -226,6 +230,14 @@ impl Allocator {
             .collect()
     }
 
+    /// Lists the open segments that take no stripes of a burst, because others have their drives.
+    pub fn list_inactive_segments(&self) -> BTreeSet<SegmentId> {
+        let segments = self.pools.values().flat_map(|pool| pool.segments.iter());
+        (segments.filter(|segment| !segment.is_active))
+            .map(|segment| segment.layout.id)
+            .collect()
+    }
+
     /// Closes the idle segments without live bytes, if only other shards wait for space. Their writers
     /// cannot borrow these tails, and the zones are freed without a copy.
     fn close_empty_segments(&mut self, tables: &impl ShardTables) {
@@ -242,6 +254,20 @@ impl Allocator {
             if segment.is_idle(now) && row.is_some_and(|row| row.live_bytes == 0) {
                 segment.close();
             }
+        }
+    }
+
+    /// A mount commits a file's writes in order (I4), so its durable stripes can hold the zones for which an
+    /// earlier stripe waits. That one has waited longest, and thus gets the first segment that the seals free.
+    fn revoke_blocked_grants(&mut self) {
+        if self.get_report().longest_wait < BLOCKED_COMMIT_TIMEOUT {
+            return;
+        }
+        // A copy commits only at its end, and waits for no space (I13).
+        let pools = (self.pools.values_mut()).filter(|pool| pool.reservations.is_empty());
+        for segment in pools.flat_map(|pool| pool.segments.iter_mut()) {
+            segment.are_grants_revoked |= segment.is_awaiting_commits()
+                && self.context.now >= segment.use_time + BLOCKED_COMMIT_TIMEOUT;
         }
     }
 

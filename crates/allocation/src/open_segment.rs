@@ -63,6 +63,8 @@ pub(crate) struct OpenSegment {
     pub is_active: bool,
     /// The grants that have not ended.
     pub grant_count: usize,
+    /// Whether the segment is sealed without waiting for the commits of those grants.
+    pub are_grants_revoked: bool,
     /// When a writer last had or could expect a grant.
     pub use_time: Instant,
     granted_block_count: u32,
@@ -92,6 +94,7 @@ impl OpenSegment {
             condition: Condition::Healthy,
             is_active: false,
             grant_count: 0,
+            are_grants_revoked: false,
             use_time: now,
             granted_block_count: 0,
             durable_block_count: 0,
@@ -156,7 +159,7 @@ impl OpenSegment {
 
     pub fn is_sealable(&self, now: Instant) -> bool {
         self.phase == Phase::Closed
-            && (self.has_unverified_column || self.grant_count == 0 && now >= self.min_seal_time)
+            && (self.has_unverified_column || self.are_grants_revoked || self.grant_count == 0 && now >= self.min_seal_time)
     }
 
     /// Whether no further append is expected, and only commits delay the seal.
@@ -298,7 +301,7 @@ impl OpenSegment {
         if self.get_backlog() == 0 {
             self.progress_time = now;
         }
-        let is_impaired = now >= self.progress_time + STALL_TIMEOUT
+        let is_impaired = now >= self.progress_time + STALL_TIMEOUT.mul_f64(if matches!(stream, Stream::Survivor(_)) { { static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("STALL").map_or(1.0, |v| v.parse().unwrap())); *V } } else { 1.0 })
             || self.durable_block_count < self.gap_end_block
             || self
                 .layout

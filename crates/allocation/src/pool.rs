@@ -331,6 +331,8 @@ impl Pool {
                     .is_err()
             });
         }
+        self.segments.allows_overlap = (self.segments.is_saturated || !has_space)
+            && self.segments.leaves_drives_idle(context);
         Condition::Healthy
     }
 
@@ -387,7 +389,8 @@ impl Pool {
     }
 
     /// Fails if other shards have waited longer for the writable segments, or if so many segments have
-    /// stalled without an avoided drive that the cause is overload.
+    /// stalled without an avoided drive that the cause is overload. Those stay open after they recover,
+    /// beside their replacements, so the two together have a limit too.
     fn check_turn(
         &self,
         purpose: Purpose,
@@ -405,6 +408,13 @@ impl Pool {
             placer.map.drives.len() / MAX_COLUMN_COUNT + 2 * PARITY_COLUMN_COUNT;
         if purpose != Purpose::LastResort && stalled_count > max_stalled_count {
             return Err(format!("{stalled_count} segments have stalled"));
+        }
+        if purpose == Purpose::Throughput {
+            let open_count = stalled_count + self.segments.count_healthy_segments();
+            let disjoint_count = placer.map.drives.len() / placer.get_max_width(self.stream);
+            if open_count >= disjoint_count + disjoint_count / 2 + MAX_COLUMN_COUNT {
+                return Err(format!("{open_count} segments are open"));
+            }
         }
         let earlier_count = (placer.usage.shards.iter())
             .filter(|shard| shard.allocation.longest_wait > wait_duration + PRIORITY_MARGIN)

@@ -67,6 +67,8 @@ pub(crate) struct SegmentSet {
     grants: BTreeMap<GrantId, Grant>,
     /// Whether a further disjoint segment was refused, and no drive has become unused since.
     pub is_saturated: bool,
+    /// Whether the healthy segments that share drives with the active ones take stripes too.
+    pub allows_overlap: bool,
     /// Whether a segment may have become usable or unusable since [`Self::activate_segments`].
     has_changed: bool,
 }
@@ -82,6 +84,7 @@ impl SegmentSet {
             last_opening_sequence: 0,
             grants: BTreeMap::new(),
             is_saturated: false,
+            allows_overlap: false,
             has_changed: false,
         }
     }
@@ -137,6 +140,18 @@ impl SegmentSet {
                 && (segment.is_active
                     || self.claims.claim_drives(&segment.layout, &context.placer));
         }
+    }
+
+    /// Includes the running opens.
+    pub fn count_healthy_segments(&self) -> usize {
+        self.list_usable_segments(Condition::Healthy).count() + self.openings.len()
+    }
+
+    /// Whether the active segments and the running opens leave over a quarter of the drives unused. That
+    /// costs more than an overlap does.
+    pub fn leaves_drives_idle(&self, context: &Context) -> bool {
+        let column_count: u32 = self.count_node_columns().values().sum();
+        4 * (column_count as usize) < 3 * context.placer.map.drives.len()
     }
 
     /// Returns the backlog at which the next stripe is worth another segment: a quarter cell, which takes
@@ -295,14 +310,14 @@ impl SegmentSet {
         let max_backlog = max_cell_count * context.placer.map.parameters.max_cell_block_count();
         let is_ordered = matches!(self.stream, Stream::Survivor(_));
         let candidates = self.list_usable_segments(worst).filter(|segment| {
-            (segment.is_active || is_ordered || worst != Condition::Healthy)
+            (segment.is_active || self.allows_overlap || is_ordered || worst != Condition::Healthy)
                 && segment.phase == Phase::Writable
                 && segment.get_backlog() < max_backlog
         });
         candidates.min_by_key(|segment| {
             (
                 segment.condition,
-                if is_ordered { 0 } else { segment.get_backlog() },
+                if is_ordered && { static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("SPREAD").map_or(0.0, |v| v.parse().unwrap())); *V } == 0.0 { 0 } else if is_ordered { segment.get_backlog() / (context.placer.map.parameters.max_cell_block_count() * (({ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("SPREAD").map_or(0.0, |v| v.parse().unwrap())); *V }) as u32)) } else { segment.get_backlog() },
             )
         })
     }

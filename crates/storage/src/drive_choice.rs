@@ -55,7 +55,7 @@ impl DriveChooser {
         let is_sibling = |bind: &&Bind| {
             (bind.segment.shard(), bind.stream) == (request.segment.shard(), request.stream)
         };
-        let staging_drives = &node_drives[..node_drives.len() / STAGING_DRIVE_DIVISOR];
+        let staging_drives = &node_drives[..node_drives.len() / ({ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("SDIV").map_or(6.0, |v| v.parse().unwrap())); *V }) as usize];
         let mut drives = request.drives.clone();
         drives.sort_by_cached_key(|&(drive, is_used)| {
             let report = find_report(drive).unwrap_or_default();

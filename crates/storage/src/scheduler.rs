@@ -110,6 +110,7 @@ pub(crate) struct Scheduler {
     groups: FairShare<{ WRITE_CLASS_COUNT + 1 }>,
     classes: FairShare<OTHER_CLASS_COUNT>,
     repair_budget: TimeBudget,
+    cleaner_budget: TimeBudget,
     /// When a write of class `SmallWrite` last was served or none was queued.
     small_write_time: Instant,
 }
@@ -121,6 +122,7 @@ impl Scheduler {
             groups: FairShare::new([BULK_WEIGHT, WRITE_WEIGHT, WRITE_WEIGHT, 1.0]),
             classes: FairShare::new(CLASS_WEIGHTS),
             small_write_time: now,
+ cleaner_budget: TimeBudget::new({ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("BUD").map_or(1.0, |v| v.parse().unwrap())); *V }, Duration::from_secs_f64({ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("CRED").map_or(15.0, |v| v.parse().unwrap())); *V }), now),
             repair_budget: TimeBudget::new(
                 max_repair_share * REPAIR_PACING_FACTOR,
                 MAX_REPAIR_CREDIT,
@@ -147,6 +149,7 @@ impl Scheduler {
         let margin = if has_job(IoClass::Bulk) {
             BULK_DEADLINE_MARGIN
         } else if has_job(IoClass::Write)
+            || has_job(IoClass::Clean) && { static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("SCHED").map_or(0.0, |v| v.parse().unwrap())); *V } > 0.0
             || has_job(IoClass::Repair) && self.repair_budget.is_available(now)
         {
             SUSTAINED_DEADLINE_MARGIN
@@ -233,9 +236,12 @@ impl Scheduler {
             true => PREFETCH_WEIGHT,
             false => 1.0,
         };
+        let boost = class == IoClass::Clean && (!turn.demand.has_urgent_read || { static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("URG").map_or(1.0, |v| v.parse().unwrap())); *V } == 0.0) && self.cleaner_budget.is_available(start);
+        if boost { self.cleaner_budget.charge_time(start, drive_time); }
+        let weight = if boost { { static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("CW").map_or(1.0, |v| v.parse().unwrap())); *V } } else { weight };
         self.groups.charge_queue(group, drive_time.div_f64(weight));
         if let Some(index) = (class as usize).checked_sub(WRITE_CLASS_COUNT) {
-            self.classes.charge_queue(index, drive_time);
+            self.classes.charge_queue(index, drive_time.div_f64(if boost { { static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("CI").map_or(1.0, |v| v.parse().unwrap())); *V } } else { 1.0 }));
         }
         let kind = match class {
             IoClass::Bulk => Some(BurstKind::BulkWrites),

@@ -1,8 +1,8 @@
 //! Which requests get stripes, in which order, and on how many segments.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shinglefs_protocol::SessionId;
+use shinglefs_protocol::{SegmentId, SessionId};
 use shinglefs_protocol::grant::{BurstSize, GrantEvent, GrantStripe, Lag};
 
 use super::*;
@@ -265,4 +265,41 @@ fn mount_without_a_segment_shares_a_committed_and_unreserved_survivor_tail() {
             .for_each(|drive| drive.is_draining = true)
     });
     assert!(model.tables.open_segments.is_empty());
+}
+
+#[test]
+fn sustained_burst_with_late_stripes_fills_the_segments_that_it_opens() {
+    const TICK_COUNT: u64 = 300;
+    let mut model = Model::new(80, 23, 1000, 7);
+    let (mut requests, mut appends) = (Vec::new(), VecDeque::new());
+    let (mut end_ticks, mut max_open_count) = (BTreeMap::<SegmentId, u64>::new(), 0);
+    let mut stripe_count = 0;
+    for tick in 0..TICK_COUNT {
+        while requests.len() < 400 {
+            let request = model.build_request(BULK, 0);
+            requests.push((request.id, model.send_request(request)));
+        }
+        for (id, mut pending) in requests.extract_if(.., |(_, pending)| !pending.is_empty()) {
+            let Ok(stripe) = pending.try_recv().unwrap() else {
+                continue;
+            };
+            stripe_count += 1;
+            // A segment takes one stripe in a tick, but a slow host delays it by 1.5 s.
+            let end_tick = end_ticks.entry(stripe.layout.id).or_default();
+            *end_tick = tick.max(*end_tick) + if stripe_count % 61 == 0 { 15 } else { 1 };
+            appends.push_back((*end_tick, id));
+        }
+        model.advance_time(TICK);
+        appends.retain(|&(end_tick, id)| {
+            if end_tick <= tick + 1 {
+                model.report_event(BULK, id, GrantEvent::Released);
+            }
+            end_tick > tick + 1
+        });
+        max_open_count = max_open_count.max(model.tables.open_segments.len());
+    }
+    // The drives hold 24 segments at once.
+    println!("max_open_count={max_open_count} stripe_count={stripe_count}");
+    assert!(max_open_count <= 60, "max_open_count={max_open_count}");
+    assert!(stripe_count >= 12 * TICK_COUNT, "stripe_count={stripe_count}");
 }

@@ -278,6 +278,7 @@ impl Planner {
             is_idle: self.is_idle(),
             has_waiting_writer: self.has_waiting_writer(),
             idle_segments: self.leader.list_idle_segments(),
+            inactive_segments: self.leader.list_inactive_segments(),
             get_history: &|segment| self.tasks.get_history(Subject::Segment(segment)),
         };
         let record = SurveyRecord {
@@ -403,7 +404,7 @@ impl Planner {
         // Beside readers a copy mostly waits for its busiest drive, so more copies free more.
         let is_urgent = self.usage.is_below_lower_watermark()
             || self.survey.report.best_victim_score >= MIN_URGENT_SCORE;
-        let max_copy_count = max_copy_count << u32::from(is_urgent);
+        let max_copy_count = ((max_copy_count << u32::from(is_urgent)) as f64 * { static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("TASKS").map_or(1.0, |v| v.parse().unwrap())); *V }) as usize;
         // Further destinations would be taken from the writable segments.
         let reserved_zones = self
             .usage

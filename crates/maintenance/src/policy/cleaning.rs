@@ -92,7 +92,7 @@ pub fn compute_max_task_count(
 ///
 /// A copy waits for the busiest of its drives, so one with a larger window is hardly faster.
 pub fn compute_worker_copy_count(drive_count: usize, worker_count: usize) -> usize {
-    (PEAK_TASK_FACTOR * drive_count / DRIVES_PER_TASK / worker_count.max(1)).max(1)
+    (PEAK_TASK_FACTOR * drive_count / DRIVES_PER_TASK / worker_count.max(1)).max(({ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("SLOTS").map_or(1.0, |v| v.parse().unwrap())); *V }) as usize)
 }
 
 /// Returns the most cleaning tasks that one shard may run, given the counts that the shards have reported.

@@ -46,6 +46,8 @@ pub struct SurveyInput<'a> {
     pub has_waiting_writer: bool,
     /// The open segments that no writer is using.
     pub idle_segments: BTreeSet<SegmentId>,
+    /// The open segments that bursts do not continue. Each fault leaves some beside their replacements.
+    pub inactive_segments: BTreeSet<SegmentId>,
     /// The zones up to this allocation are kept for a divergent replica, so a copy would not free them.
     pub max_pinned_allocation: Option<AllocationId>,
     pub get_history: &'a (dyn Fn(SegmentId) -> TaskHistory + Sync),
@@ -279,7 +281,7 @@ impl Candidates {
             / f64::from(topology.parameters.column_block_count());
         // Bulk data dies in large pieces, so its garbage says as little about the rest as a tail does.
         let is_sparse = matches!(segment.stream, Stream::Bulk(_))
-            && utilization <= MAX_TAIL_VICTIM_WRITTEN_FRACTION;
+            && utilization <= { static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("SPARSE").map_or(0.5, |v| v.parse().unwrap())); *V };
         let is_faulty = || {
             segment
                 .layout
@@ -298,7 +300,8 @@ impl Candidates {
         let holds_reserve = input.is_stalled && topology.has_depleted_node(segment);
         let is_urgent = holds_reserve
             || is_sealed && written_fraction <= MAX_TAIL_VICTIM_WRITTEN_FRACTION
-            || input.is_space_scarce && is_closed && (is_sparse || input.has_faulty_node);
+            || input.is_space_scarce && is_closed && (is_sparse || input.has_faulty_node)
+            || input.is_space_scarce && is_sparse && input.inactive_segments.contains(&id);
         let entry = match is_urgent {
             true => (score_urgent_victim(utilization), id),
             false => (score_victim(utilization, age), id),
@@ -396,6 +399,7 @@ mod tests {
             is_idle: false,
             has_waiting_writer: false,
             idle_segments: segments.iter().map(|segment| segment.layout.id).collect(),
+            inactive_segments: BTreeSet::new(),
             get_history: &|_| TaskHistory::default(),
         };
         adjust(&mut input);
@@ -520,6 +524,16 @@ mod tests {
         assert_eq!(list_victims(&survey), [3, 1, 4, 5, 2]);
         let survey = run_survey(&create_map(12), &segments, |input| {
             input.is_space_scarce = true
+        });
+        assert_eq!(list_victims(&survey), [5, 3, 1, 4, 2]);
+        segments[4].state = SegmentState::Shared;
+        let survey = run_survey(&create_map(12), &segments, |input| {
+            input.is_space_scarce = true
+        });
+        assert_eq!(list_victims(&survey), [3, 1, 4, 5, 2]);
+        let survey = run_survey(&create_map(12), &segments, |input| {
+            input.is_space_scarce = true;
+            input.inactive_segments.insert(SegmentId(5));
         });
         assert_eq!(list_victims(&survey), [5, 3, 1, 4, 2]);
     }

@@ -181,7 +181,9 @@ impl Copy<'_> {
         destinations: &mut Destinations,
     ) -> Result<()> {
         if !extents.is_empty() {
-            let written = Destinations::from_pieces(&self.copy_windows(extents).await?);
+            // The pieces keep their segments open until the commit has ended.
+            let pieces = self.copy_windows(extents).await?;
+            let written = Destinations::from_pieces(&pieces);
             (self
                 .worker
                 .commit_moves(self.shard, self.references, &written))
@@ -203,7 +205,9 @@ impl Copy<'_> {
             .map(|(_, extent)| extent.length_bytes as usize)
             .sum();
         let memory_bytes = MEMORY_FACTOR * total_bytes.min(window_bytes);
+        let t0 = tokio::time::Instant::now();
         let _permit = self.worker.copy_memory.reserve_bytes(memory_bytes).await;
+        let t1 = t0.elapsed();
         let victim = self
             .layouts
             .values()
@@ -220,6 +224,8 @@ impl Copy<'_> {
             self.class,
         );
         let reservation = run_with_timeout(STEP_TIMEOUT, "a reservation", reservation).await?;
+        let t2 = t0.elapsed();
+        let (mut tr, mut tw) = (0, 0);
         let mut written = Vec::new();
         let mut packer = StripePacker::default();
         let mut next_window = self.read_window(&mut extents, window_bytes).await?;
@@ -240,11 +246,13 @@ impl Copy<'_> {
                 .buffered(WRITE_CONCURRENCY)
                 .try_concat();
             let pieces;
+            let t = tokio::time::Instant::now();
             (pieces, next_window) =
-                try_join(write, self.read_window(&mut extents, window_bytes)).await?;
+                try_join(async { let r = write.await; tw += t.elapsed().as_millis(); r }, async { let r = self.read_window(&mut extents, window_bytes).await; tr += t.elapsed().as_millis(); r }).await?;
             tracing::trace!(shard = %self.shard, "copy window written");
             written.extend(pieces);
         }
+        eprintln!("COPY {} {} {total_bytes} mem {} res {} read {tr} write {tw} total {}", victim.map_or(0, |v| v.columns.len()), self.generation, t1.as_millis(), (t2 - t1).as_millis(), t0.elapsed().as_millis());
         Ok(written)
     }
 

@@ -91,6 +91,11 @@ impl ShardLeader {
         self.allocator.lock().list_idle_segments()
     }
 
+    /// See [`Allocator::list_inactive_segments`].
+    pub fn list_inactive_segments(&self) -> BTreeSet<SegmentId> {
+        self.allocator.lock().list_inactive_segments()
+    }
+
     pub(crate) async fn grant_stripe(
         self: Arc<Self>,
         request: GrantStripe,

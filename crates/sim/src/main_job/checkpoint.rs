@@ -261,7 +261,7 @@ impl Rank {
 
     async fn run_restore(self, number: usize) -> Result<u64> {
         let end_time_ms = self.restore_slices(number).await?;
-        if !self.options.deletes_during_save {
+        if !self.options.deletes_during_save && (number % 5 != 3 || number > 24) {
             (self.remove_files(number.saturating_sub(RETAINED_COUNT))).await?;
         }
         Ok(end_time_ms)

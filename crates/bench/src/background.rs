@@ -251,13 +251,14 @@ fn run_with_dataset_load<T>(
     let (readers, rounds, churn_bytes, result) = (readers.transpose()?, probe?, churn?, result?);
     let durations = hosts.gather_values(duration)?;
     let duration = durations.iter().sum::<Duration>() / durations.len() as u32;
-    let host_count = settings.hosts.host_count as f64;
+    let host_count = settings.hosts.get_background_hosts().len() as f64;
     let mut is_reader_guard_met = false;
     if let Some((recorder, min_reader_bytes)) = readers {
         let reader_bytes = settings.reader_bytes_per_second / settings.reader_count as f64
             * duration.as_secs_f64();
-        let paces = hosts.gather_values(min_reader_bytes as f64 / reader_bytes)?;
-        let min_pace = paces.into_iter().fold(f64::INFINITY, f64::min);
+        let paces =
+            hosts.gather_values(min_reader_bytes.map(|bytes| bytes as f64 / reader_bytes))?;
+        let min_pace = paces.into_iter().flatten().fold(f64::INFINITY, f64::min);
         let summary = recorder
             .merge_hosts(hosts)?
             .build_summary(host_count * settings.reader_bytes_per_second, duration);
@@ -297,8 +298,11 @@ fn run_readers(
     corpus: &FileSet,
     start: Instant,
     stop: &StopFlag,
-) -> Result<(ReadRecorder, u64)> {
+) -> Result<(ReadRecorder, Option<u64>)> {
     let settings = &harness.settings;
+    if !settings.hosts.has_background_load() {
+        return Ok((ReadRecorder::new(start), None));
+    }
     // The least recently read file is next, which is the worst case for every cache.
     let idle_files = Mutex::new(VecDeque::from_iter(0..corpus.count_files()));
     let recorder = Mutex::new(ReadRecorder::new(start));
@@ -351,15 +355,15 @@ fn run_readers(
             idle_files.lock().push_back(index);
         }
     })?;
-    Ok((
-        recorder.into_inner(),
-        reader_bytes.into_iter().min().unwrap_or(0),
-    ))
+    Ok((recorder.into_inner(), reader_bytes.into_iter().min()))
 }
 
 /// Returns the number of bytes written.
 fn run_churn(harness: &Harness, tree: &FileSet, start: Instant, stop: &StopFlag) -> Result<u64> {
     let settings = &harness.settings;
+    if !settings.hosts.has_background_load() {
+        return Ok(0);
+    }
     let pacer = Pacer::new(start, settings.churn_bytes_per_second);
     let files_per_second = settings.churn_bytes_per_second / settings.mean_file_size_bytes as f64;
     let written_bytes = AtomicU64::new(0);

@@ -5,11 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
+use crate::breakdown::Breakdown;
 use crate::checkpoint_store::{CheckpointStore, SaveTimes, StartHook};
 use crate::report::Report;
 use crate::rounds::{DEFAULT_CHECKPOINT_COUNT, Operation, RoundArguments, RoundTimes, run_shapes};
 use crate::settings::RAW_BYTES_PER_BYTE;
-use crate::slowest_rank::SlowestRank;
 
 #[derive(Debug, clap::Args)]
 pub struct CheckpointArguments {
@@ -65,7 +65,7 @@ impl RoundTimes for SaveTimes {
         &self.job_seconds
     }
 
-    fn get_slowest_rank(&self) -> &SlowestRank {
-        &self.slowest_rank
+    fn get_breakdown(&self) -> &Breakdown {
+        &self.breakdown
     }
 }

@@ -9,16 +9,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use serde::Serialize;
 
+use crate::breakdown::{Breakdown, RankTimes};
 use crate::checkpoint_files::{Checkpoint, DIRECTORY_NAME, RankId};
 use crate::content::{FileSpec, create_directory, mix_bits};
 use crate::harness::Mounts;
+use crate::host_load::measure_host_load;
 use crate::hosts::HostGroup;
 use crate::parallel::{Progress, StopFlag, run_threads};
 use crate::settings::Settings;
 use crate::shape::{Shape, Workload};
-use crate::slowest_rank::{
-    SlowestRank, Step, measure_longest_stall, measure_steal, read_wait_history,
-};
+use crate::slowest_rank::Step;
 
 const RECENT_COUNT: i64 = 3;
 const MILESTONE_INTERVAL: i64 = 5;
@@ -48,7 +48,8 @@ pub struct SaveTimes {
     pub publish_seconds: Option<f64>,
     /// The time of each job, from its own start.
     pub job_seconds: Vec<f64>,
-    pub slowest_rank: SlowestRank,
+    #[serde(flatten)]
+    pub breakdown: Breakdown,
 }
 
 /// Seconds from the barrier until the slowest rank has read each file.
@@ -59,7 +60,8 @@ pub struct RestoreTimes {
     pub rank_file_seconds: f64,
     /// The time of each job, from its own start.
     pub job_seconds: Vec<f64>,
-    pub slowest_rank: SlowestRank,
+    #[serde(flatten)]
+    pub breakdown: Breakdown,
 }
 
 fn raise_maxima(maxima: &mut [f64], values: &[f64]) {
@@ -153,15 +155,27 @@ impl<'a> CheckpointStore<'a> {
         .expect("a checkpoint is stored")
     }
 
-    /// Consecutive mounts are on different hosts.
+    pub fn get_max_stored_bytes(&self) -> u64 {
+        self.max_stored_bytes
+    }
+
+    /// Returns the host of rank `id`, and the index of its mount there. Consecutive mounts are on different hosts.
+    fn locate_rank(&self, checkpoint: &Checkpoint, id: RankId) -> (usize, usize) {
+        let hosts = match checkpoint.workload.uses_all_mounts {
+            true => self.settings.hosts.get_background_hosts(),
+            false => self.settings.hosts.get_rank_hosts(),
+        };
+        let mount = checkpoint.get_rank(id).mount;
+        (hosts.start + mount % hosts.len(), mount / hosts.len())
+    }
+
     fn get_local_mount(&self, checkpoint: &Checkpoint, id: RankId) -> usize {
-        checkpoint.get_rank(id).mount / self.settings.hosts.host_count
+        self.locate_rank(checkpoint, id).1
     }
 
     fn list_local_ranks(&self, checkpoint: &Checkpoint) -> Vec<RankId> {
-        let hosts = &self.settings.hosts;
         (checkpoint.list_ranks())
-            .filter(|&id| checkpoint.get_rank(id).mount % hosts.host_count == hosts.host_index)
+            .filter(|&id| self.locate_rank(checkpoint, id).0 == self.settings.hosts.host_index)
             .collect()
     }
 
@@ -200,7 +214,7 @@ impl<'a> CheckpointStore<'a> {
     /// Each rank runs `prepare`, which returns its mount, waits for the barrier and its start time, runs
     /// `measure`, waits for this host's other ranks, and runs `finish`. `measure` returns the seconds from the
     /// barrier to the end of each step. Returns the maxima of all hosts, the time of each job, and
-    /// the slowest rank.
+    /// the breakdown.
     fn measure_ranks<T, const STEP_COUNT: usize>(
         &self,
         checkpoint: &Checkpoint,
@@ -209,7 +223,7 @@ impl<'a> CheckpointStore<'a> {
         prepare: impl Fn(RankId) -> (&'a Path, T) + Sync,
         measure: impl Fn(&mut T, Instant) -> Result<[f64; STEP_COUNT]> + Sync,
         finish: impl Fn(T) -> Result<()> + Sync,
-    ) -> Result<([f64; STEP_COUNT], Vec<f64>, SlowestRank)> {
+    ) -> Result<([f64; STEP_COUNT], Vec<f64>, Breakdown)> {
         let ranks = self.list_local_ranks(checkpoint);
         let (start_barrier, end_barrier) =
             (Barrier::new(ranks.len() + 1), Barrier::new(ranks.len()));
@@ -226,11 +240,8 @@ impl<'a> CheckpointStore<'a> {
             end_flag.set();
             times.and_then(|times| finish(state).map(|()| (root, times)))
         };
-        let (times, (host_stall, host_steal_fraction)) = std::thread::scope(|scope| {
-            let stall_probe = scope.spawn(|| {
-                let start = *start.wait();
-                measure_steal(|| measure_longest_stall(start, &end_flag))
-            });
+        let (times, load) = std::thread::scope(|scope| {
+            let load_probe = scope.spawn(|| measure_host_load(*start.wait(), &end_flag));
             let threads = scope.spawn(|| run_threads(ranks.len(), &StopFlag::default(), run_rank));
             start_barrier.wait();
             // Placeholders are not timed.
@@ -246,53 +257,41 @@ impl<'a> CheckpointStore<'a> {
             let times = threads.join().expect("a rank panicked");
             // A host may have no rank.
             end_flag.set();
-            let host_stall = stall_probe.join().expect("the probe panicked");
-            hook_result.and(times).map(|times| (times, host_stall))
+            let load = load_probe.join().expect("the probe panicked");
+            hook_result.and(times).map(|times| (times, load))
         })?;
-        let (roots, times): (Vec<_>, Vec<_>) = times.into_iter().unzip();
-        let mut slowest_rank =
-            SlowestRank::select_from(ranks.iter().zip(&times).map(|(&id, times)| SlowestRank {
+        let local_ranks = Vec::from_iter(ranks.iter().zip(times).map(|(&id, (root, seconds))| {
+            let times = RankTimes {
                 job: id.job,
                 rank: id.index,
                 mount: checkpoint.get_rank(id).mount,
                 host: self.settings.hosts.host_index,
-                step_seconds: times.to_vec(),
-                steps: Vec::new(),
-                host_stall_seconds: host_stall.as_secs_f64(),
-                host_steal_fraction,
-            }));
-        if let Some(rank) = &mut slowest_rank {
-            let index = (ranks.iter()).position(|id| (id.job, id.index) == (rank.job, rank.rank));
-            let root = roots[index.expect("the rank is local")];
-            let neighbors = (0..ranks.len())
-                .filter(|&index| (ranks[index].job, roots[index]) == (rank.job, root));
-            let neighbor_seconds = Vec::from_iter(neighbors.map(|index| &times[index][..]));
-            let (history, read_time) = read_wait_history(root);
-            let history_seconds = (read_time - *start.wait()).as_secs_f64();
-            rank.explain_steps(&steps, &neighbor_seconds, &history, history_seconds);
-        }
+                step_seconds: seconds.to_vec(),
+            };
+            (times, root)
+        }));
+        let local_times = Vec::from_iter(local_ranks.iter().map(|(times, _)| times.clone()));
+        let all_ranks = self.hosts.gather_values(local_times)?.concat();
         let jobs = &checkpoint.workload.jobs;
-        let mut job_times = vec![vec![0.0; STEP_COUNT]; jobs.len()];
-        for (id, times) in ranks.iter().zip(times) {
-            raise_maxima(&mut job_times[id.job], &times);
-        }
         let (mut step_seconds, mut job_seconds) = ([0.0; STEP_COUNT], vec![0.0_f64; jobs.len()]);
-        let (host_times, slowest_ranks): (Vec<_>, Vec<_>) =
-            (self.hosts.gather_values((job_times, slowest_rank))?)
-                .into_iter()
-                .unzip();
-        for host_times in host_times {
-            for ((job, times), seconds) in jobs.iter().zip(host_times).zip(&mut job_seconds) {
-                raise_maxima(&mut step_seconds, &times);
-                *seconds = seconds.max(times[STEP_COUNT - 1] - job.start_seconds());
-            }
+        for rank in &all_ranks {
+            raise_maxima(&mut step_seconds, &rank.step_seconds);
+            let seconds = &mut job_seconds[rank.job];
+            *seconds = seconds.max(rank.get_end_seconds());
         }
-        let slowest_rank = SlowestRank::select_from(slowest_ranks.into_iter().flatten());
-        Ok((
-            step_seconds,
-            job_seconds,
-            slowest_rank.expect("a checkpoint has a rank"),
-        ))
+        for (seconds, job) in job_seconds.iter_mut().zip(jobs) {
+            *seconds -= job.start_seconds();
+        }
+        let start = *start.wait();
+        let breakdown = Breakdown::gather_from_hosts(
+            self.hosts,
+            &steps,
+            start,
+            load,
+            &local_ranks,
+            &all_ranks,
+        )?;
+        Ok((step_seconds, job_seconds, breakdown))
     }
 
     /// Creates the directories of the next checkpoint, and returns that of its first job.
@@ -320,7 +319,7 @@ impl<'a> CheckpointStore<'a> {
         let (
             [create_seconds, write_seconds, fsync_seconds, rename_seconds],
             job_seconds,
-            slowest_rank,
+            breakdown,
         ) = self.measure_ranks(
             &checkpoint,
             on_start,
@@ -356,7 +355,7 @@ impl<'a> CheckpointStore<'a> {
             rename_seconds: add_publication(rename_seconds),
             publish_seconds,
             job_seconds: job_seconds.into_iter().map(add_publication).collect(),
-            slowest_rank,
+            breakdown,
         })
     }
 
@@ -445,7 +444,7 @@ impl<'a> CheckpointStore<'a> {
                 });
             (root, Vec::from_iter(slices))
         };
-        let ([first_file_seconds, rank_file_seconds], job_seconds, slowest_rank) = self
+        let ([first_file_seconds, rank_file_seconds], job_seconds, breakdown) = self
             .measure_ranks(
                 checkpoint,
                 on_start,
@@ -472,7 +471,7 @@ impl<'a> CheckpointStore<'a> {
         Ok(RestoreTimes {
             shared_file_seconds: (shared_count > 0).then_some(first_file_seconds),
             rank_file_seconds,
-            slowest_rank,
+            breakdown,
             job_seconds,
         })
     }

@@ -69,7 +69,8 @@ impl Competitor<'_> {
 
     fn run_load(&self, load: CompetingLoad) -> Result<Throughput> {
         let (settings, roots) = (&self.harness.settings, &self.harness.mounts.competitors);
-        let drive_count = (settings.cluster.drive_count()).div_ceil(settings.hosts.host_count);
+        let drive_count =
+            (settings.cluster.drive_count()).div_ceil(settings.hosts.get_background_hosts().len());
         let thread_count = match load {
             CompetingLoad::Samples => 4 * drive_count,
             CompetingLoad::Streams => drive_count.div_ceil(4),
@@ -157,8 +158,8 @@ pub fn run_competitor(
     stop: &StopFlag,
 ) -> Result<Vec<Throughput>> {
     let loads = &harness.settings.competing_loads;
-    if loads.is_empty() {
-        return Ok(Vec::new());
+    if loads.is_empty() || !harness.settings.hosts.has_background_load() {
+        return Ok(Vec::from_iter(loads.iter().map(|_| Throughput::default())));
     }
     let competitor = Competitor {
         harness,

@@ -30,6 +30,7 @@ const HOT_REPLACEMENT_PROBABILITY: f64 = 0.9;
 const GENERATION_MASK: u64 = u32::MAX as u64;
 
 /// A directory tree of files with known sizes and content.
+#[derive(Default)]
 pub struct FileSet {
     name: String,
     sizes_bytes: Vec<u64>,
@@ -229,6 +230,7 @@ impl Layout {
     }
 }
 
+#[derive(Default)]
 pub struct Dataset {
     pub corpus: FileSet,
     pub tree: FileSet,

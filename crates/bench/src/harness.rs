@@ -55,9 +55,10 @@ impl Mounts {
         ]
         .map(|count| count.min(all.len()));
         let further_savers: Vec<_> = all.drain(start..end).collect();
-        let mut roots = all.iter().cycle().cloned();
+        let ranks = all[..settings.rank_mount_count.min(all.len())].to_vec();
+        let assigned_count = usize::from(settings.hosts.has_ranks()) * ranks.len();
+        let mut roots = all.iter().cycle().skip(assigned_count).cloned();
         let mut take_roots = |count: usize| roots.by_ref().take(count).collect::<Vec<_>>();
-        let ranks = take_roots(settings.rank_mount_count.min(all.len()));
         let churn = take_roots(settings.churn_mount_count);
         let readers = match settings.has_readers_on_rank_mounts {
             true => ranks.clone(),
@@ -147,8 +148,12 @@ impl Harness {
         let deletes_root = cluster.is_none() && !keeps_root && !mounts.all[0].exists();
         create_directory(&mounts.all[0])?;
         let options = format!(
-            "{} hosts, {} ranks of {} bytes each, fill {}",
-            settings.hosts.host_count, settings.rank_count, settings.rank_size_bytes, settings.fill
+            "{} hosts, {} ranks of {} bytes each on hosts {:?}, fill {}",
+            settings.hosts.host_count,
+            settings.rank_count,
+            settings.rank_size_bytes,
+            settings.hosts.get_rank_hosts(),
+            settings.fill
         );
         let hosts = HostGroup::join_run(&settings.hosts, &mounts.all[0], options)?;
         let arguments = arguments.clone();
@@ -244,14 +249,14 @@ impl Harness {
         Ok(result)
     }
 
-    /// This host's share of the file bytes that occupy `fraction` of the raw capacity.
+    /// A background host's share of the file bytes that occupy `fraction` of the raw capacity.
     pub fn convert_to_file_bytes(&self, fraction: f64) -> u64 {
-        let share = fraction / self.settings.hosts.host_count as f64;
+        let share = fraction / self.settings.hosts.get_background_hosts().len() as f64;
         (share * self.raw_capacity_bytes as f64 / RAW_BYTES_PER_BYTE) as u64
     }
 
     /// Fills and ages the cluster, or reuses the files of an earlier run. The fill level includes
-    /// `retained_count` checkpoints. There is no dataset if the fill level is 0.
+    /// `retained_count` checkpoints. There is no dataset if the fill level is 0, and a host without background load has an empty one.
     pub fn prepare_data(
         &self,
         retained_count: usize,
@@ -263,7 +268,12 @@ impl Harness {
             if settings.fill == 0.0 {
                 return Ok((None, store));
             }
-            let reserved_bytes = retained_count as u64 * settings.checkpoint_size_bytes();
+            if !settings.hosts.has_background_load() {
+                store.save_placeholders()?;
+                return Ok((Some(Dataset::default()), store));
+            }
+            let reserved_bytes =
+                store.get_max_stored_bytes() / settings.hosts.get_background_hosts().len() as u64;
             let layout = Layout::new(
                 settings,
                 self.convert_to_file_bytes(settings.fill),

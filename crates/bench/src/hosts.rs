@@ -7,6 +7,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -38,6 +39,9 @@ pub struct HostArguments {
     #[arg(long, value_name = "INDEX", default_value_t = 0)]
     #[arg(requires = "host_count")]
     pub host_index: usize,
+    /// Run the ranks only on the first COUNT hosts, and the readers and churn only on the others
+    #[arg(long = "rank-hosts", value_name = "COUNT", requires = "host_count")]
+    pub rank_host_count: Option<usize>,
     /// A number that is the same on all hosts and differs from that of earlier runs
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     #[arg(requires = "host_count")]
@@ -49,17 +53,38 @@ impl Default for HostArguments {
         Self {
             host_count: 1,
             host_index: 0,
+            rank_host_count: None,
             run_id: 0,
         }
     }
 }
 
 impl HostArguments {
-    /// The name of this host's instance of a file or directory that each host has.
+    pub fn get_rank_hosts(&self) -> Range<usize> {
+        0..self.rank_host_count.unwrap_or(self.host_count)
+    }
+
+    /// The hosts that own the dataset and run the background load.
+    pub fn get_background_hosts(&self) -> Range<usize> {
+        self.rank_host_count.unwrap_or(0)..self.host_count
+    }
+
+    pub fn has_ranks(&self) -> bool {
+        self.get_rank_hosts().contains(&self.host_index)
+    }
+
+    pub fn has_background_load(&self) -> bool {
+        self.get_background_hosts().contains(&self.host_index)
+    }
+
+    /// The name of this host's instance of a file or directory that each host has. A background host's
+    /// name does not depend on `rank_host_count`, so runs with different counts can reuse one dataset.
     pub fn format_private_name(&self, name: &str) -> String {
-        match self.host_count {
-            1 => name.to_owned(),
-            _ => format!("{name}-{}", self.host_index),
+        let first_index = self.get_background_hosts().start;
+        match self.host_index.checked_sub(first_index) {
+            _ if self.host_count == 1 => name.to_owned(),
+            Some(index) => format!("{name}-{index}"),
+            None => format!("{name}-ranks-{}", self.host_index),
         }
     }
 }
@@ -221,6 +246,7 @@ mod tests {
         let arguments = HostArguments {
             host_count: 3,
             host_index,
+            rank_host_count: None,
             run_id: 1,
         };
         HostGroup::join_run(&arguments, root, options.to_owned())

@@ -10,6 +10,7 @@
 
 mod admin;
 mod background;
+mod breakdown;
 mod checkpoint;
 mod checkpoint_files;
 mod checkpoint_store;
@@ -22,6 +23,7 @@ mod dataset;
 mod demo;
 mod fault;
 mod harness;
+mod host_load;
 mod hosts;
 mod job_start;
 mod light_writers;

@@ -35,7 +35,7 @@ struct ProbeSummary {
     p99_seconds: [f64; 3],
 }
 
-/// Each thread has its own directory. `stat` uses another mount, which has not cached the file.
+/// Runs on the hosts of the ranks. Each thread has its own directory. `stat` uses another mount, which has not cached the file.
 pub fn run_probe(harness: &Harness, start: Instant, stop: &StopFlag) -> Result<Vec<ProbeRound>> {
     let mounts = &harness.mounts;
     let run_thread = |thread: usize| {
@@ -55,7 +55,8 @@ pub fn run_probe(harness: &Harness, start: Instant, stop: &StopFlag) -> Result<V
         }
         Ok(rounds)
     };
-    let rounds = run_threads(THREAD_COUNT, stop, run_thread)?;
+    let thread_count = usize::from(harness.settings.hosts.has_ranks()) * THREAD_COUNT;
+    let rounds = run_threads(thread_count, stop, run_thread)?;
     Ok(rounds.into_iter().flatten().collect())
 }
 

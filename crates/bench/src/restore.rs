@@ -5,11 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
+use crate::breakdown::Breakdown;
 use crate::checkpoint_store::{CheckpointStore, RestoreTimes, StartHook};
 use crate::report::Report;
 use crate::rounds::{Operation, RoundArguments, RoundTimes, run_shapes};
 use crate::shape::Shape;
-use crate::slowest_rank::SlowestRank;
 
 #[derive(Debug, clap::Args)]
 pub struct RestoreArguments {
@@ -64,7 +64,7 @@ impl RoundTimes for RestoreTimes {
         &self.job_seconds
     }
 
-    fn get_slowest_rank(&self) -> &SlowestRank {
-        &self.slowest_rank
+    fn get_breakdown(&self) -> &Breakdown {
+        &self.breakdown
     }
 }

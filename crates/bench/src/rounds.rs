@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 
 use crate::background::{Background, run_with_background};
+use crate::breakdown::Breakdown;
 use crate::checkpoint_store::{CheckpointStore, StartHook, count_retained};
 use crate::dataset::Dataset;
 use crate::fault::{FaultArguments, NodeFault, run_with_faults};
@@ -17,7 +18,6 @@ use crate::parallel::Progress;
 use crate::report::{Report, compute_median};
 use crate::settings::{Profile, Settings, SetupArguments, parse_seconds};
 use crate::shape::{Shape, Workload};
-use crate::slowest_rank::SlowestRank;
 use crate::upgrade::run_with_upgrades;
 use crate::validity::{IntervalSample, IntervalSampler, add_cleaner_row, list_violations};
 
@@ -65,7 +65,7 @@ pub trait RoundTimes: Serialize {
 
     fn get_job_seconds(&self) -> &[f64];
 
-    fn get_slowest_rank(&self) -> &SlowestRank;
+    fn get_breakdown(&self) -> &Breakdown;
 
     fn get_total_seconds(&self) -> f64 {
         self.list_steps().last().expect("a round has steps").1
@@ -124,7 +124,7 @@ impl<T: RoundTimes> fmt::Display for RoundRecord<T> {
             write!(formatter, ", jobs {seconds:.3?}")?;
         }
         (self.faults.iter()).try_for_each(|fault| write!(formatter, ", fault {fault}"))?;
-        write!(formatter, "; {}", self.times.get_slowest_rank())
+        write!(formatter, "; {}", self.times.get_breakdown().slowest_rank)
     }
 }
 
@@ -249,7 +249,11 @@ impl<O: Operation> Series<'_, O> {
             add_cleaner_row(&mut report, &samples);
             let mut violations = list_violations(settings.age, &samples, background);
             let required_count = shape.get_mount_factor() * settings.rank_mount_count;
-            let mount_count = harness.mounts.savers.len();
+            let mount_counts = harness.hosts.gather_values(harness.mounts.savers.len())?;
+            let mount_count = mount_counts[settings.hosts.get_rank_hosts()]
+                .iter()
+                .copied()
+                .fold(usize::MAX, usize::min);
             if mount_count < required_count {
                 violations.push(format!("ranks on {mount_count} of {required_count} mounts"));
             }
@@ -407,6 +411,16 @@ fn add_times<O: Operation>(
         summary +=
             &format!(", {met_count} within twice their roofline plus {RANDOM_SLACK_SECONDS} s");
         report.add_field("within_limit_count", met_count);
+    }
+    let mut sorted_times = Vec::from_iter(records.iter().map(|record| &record.times));
+    sorted_times.sort_by(|left, right| {
+        left.get_total_seconds()
+            .total_cmp(&right.get_total_seconds())
+    });
+    for (label, index) in [("median round", count / 2), ("worst round", count - 1)] {
+        for line in sorted_times[index].get_breakdown().format_lines() {
+            report.add_row(label, line);
+        }
     }
     for record in records.iter().filter(|record| record.fault.is_some()) {
         report.add_row("with fault", record.to_string());

@@ -149,7 +149,7 @@ pub struct SetupArguments {
 }
 
 /// A profile with the overrides applied. Sizes and rates are actual values, after scaling.
-/// The counts of ranks, readers and mounts, and the paces, are those of one host.
+/// The counts of ranks, readers and mounts, and the paces, are those of one host that has that role.
 #[derive(Clone, Debug, Serialize)]
 pub struct Settings {
     pub profile: Profile,
@@ -334,29 +334,47 @@ impl Settings {
             index < count,
             "--host-index is {index}, expected less than --host-count ({count})"
         );
+        let rank_host_count = hosts.get_rank_hosts().len();
+        let background_host_count = hosts.get_background_hosts().len();
         ensure!(
-            self.rank_count.is_multiple_of(count),
-            "--host-count is {count}, expected a divisor of the {} ranks",
+            background_host_count > 0,
+            "--rank-hosts is {rank_host_count}, expected less than --host-count ({count})"
+        );
+        ensure!(
+            self.rank_count.is_multiple_of(rank_host_count),
+            "--host-count or --rank-hosts is {rank_host_count}, expected a divisor of the {} ranks",
             self.rank_count
         );
-        self.churn_mount_count = self.churn_mount_count.div_ceil(count);
+        self.hosts = hosts.clone();
+        self.churn_mount_count = self.churn_mount_count.div_ceil(background_host_count);
         self.light_writer_count = self.light_writer_count.div_ceil(count);
-        self.rank_count /= count;
-        self.rank_mount_count = self.rank_mount_count.div_ceil(count);
-        self.reader_mount_count = self.reader_mount_count.div_ceil(count);
+        self.rank_count /= rank_host_count;
+        self.rank_mount_count = self.rank_mount_count.div_ceil(rank_host_count);
+        self.reader_mount_count = self.reader_mount_count.div_ceil(background_host_count);
         if count > 1 {
             self.cluster.mount_count = self.count_standard_mounts();
             self.reserve_saver_mounts(1 + usize::from(!self.competing_loads.is_empty()));
         }
-        self.reader_count = self.reader_count.div_ceil(count);
-        self.reader_bytes_per_second /= count as f64;
-        self.churn_bytes_per_second /= count as f64;
-        self.hosts = hosts.clone();
+        self.reader_count = self.reader_count.div_ceil(background_host_count);
+        self.reader_bytes_per_second /= background_host_count as f64;
+        self.churn_bytes_per_second /= background_host_count as f64;
         Ok(self)
     }
 
+    /// The mounts that the standard shape uses on this host.
     pub fn count_standard_mounts(&self) -> usize {
-        self.rank_mount_count + self.reader_mount_count + self.churn_mount_count
+        match self.hosts.has_background_load() {
+            true => self.count_background_host_mounts(),
+            false => self.rank_mount_count,
+        }
+    }
+
+    /// The mounts that the standard shape uses on a host with background load.
+    pub fn count_background_host_mounts(&self) -> usize {
+        let has_ranks = self.hosts.rank_host_count.is_none();
+        usize::from(has_ranks) * self.rank_mount_count
+            + self.reader_mount_count
+            + self.churn_mount_count
     }
 
     /// Adds mounts, so that ranks can use `factor` times those of the standard shape.

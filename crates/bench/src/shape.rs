@@ -173,7 +173,7 @@ pub struct Workload {
 impl Workload {
     /// Only `Shape::Random` depends on `seed`.
     pub fn new(shape: Shape, settings: &Settings, seed: u64) -> Self {
-        let host_count = settings.hosts.host_count;
+        let host_count = settings.hosts.get_rank_hosts().len();
         let size_bytes = host_count as u64 * settings.checkpoint_size_bytes();
         let rank_count = host_count * settings.rank_count;
         let mount_count = host_count * settings.rank_mount_count;
@@ -214,7 +214,8 @@ impl Workload {
                 jobs[0] = Job::new(
                     ALL_HOSTS_SIZE_FACTOR * size_bytes,
                     (ALL_HOSTS_RANK_FACTOR * rank_count as f64) as usize,
-                    0..host_count * settings.count_standard_mounts(),
+                    0..settings.hosts.get_background_hosts().len()
+                        * settings.count_background_host_mounts(),
                 );
             }
             Shape::Random => {

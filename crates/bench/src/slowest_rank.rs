@@ -2,17 +2,15 @@
 
 use std::fmt;
 use std::path::Path;
-use std::thread;
 use std::time::{Duration, Instant};
 
-use procfs::{CurrentSI, KernelStats};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::activity::wait_history::{WAIT_HISTORY_XATTR, WaitHistory, WaitTimes};
 use shinglefs_protocol::codec;
 
-use crate::parallel::StopFlag;
+use crate::breakdown::RankTimes;
+use crate::host_load::HostLoad;
 
-const STALL_PROBE_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_XATTR_BYTES: usize = 64 << 10;
 
 /// A series of calls that every rank makes.
@@ -34,19 +32,10 @@ pub struct StepTimes {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SlowestRank {
-    pub job: usize,
-    pub rank: usize,
-    /// An index among the mounts of all hosts.
-    pub mount: usize,
-    pub host: usize,
-    /// From the barrier to the end of each step of the rank's last file.
-    pub step_seconds: Vec<f64>,
-    /// Empty until [`Self::explain_steps`].
+    #[serde(flatten)]
+    pub times: RankTimes,
     pub steps: Vec<StepTimes>,
-    /// From [`measure_longest_stall`], on the rank's host.
-    pub host_stall_seconds: f64,
-    /// The share of that host's CPU demand that its hypervisor withheld during the round.
-    pub host_steal_fraction: f64,
+    pub host_load: HostLoad,
 }
 
 /// Returns the history of the mount at `root`, and the time to which its ages refer. Another filesystem
@@ -62,50 +51,60 @@ pub fn read_wait_history(root: &Path) -> (WaitHistory, Instant) {
 }
 
 impl SlowestRank {
-    /// `neighbor_seconds` has the `step_seconds` of the job's ranks on the same mount. `history` was read
-    /// `history_seconds` after the barrier.
-    pub fn explain_steps(
-        &mut self,
+    /// Explains the slowest of `ranks`, which is not empty and has the ranks of one mount. That mount's
+    /// `history` was read `history_seconds` after the barrier.
+    pub fn new(
+        ranks: &[&RankTimes],
         steps: &[Step],
-        neighbor_seconds: &[&[f64]],
+        host_load: HostLoad,
         history: &WaitHistory,
         history_seconds: f64,
-    ) {
-        let lock_ends = Vec::from_iter(neighbor_seconds.iter().flat_map(|seconds| {
-            let ends = steps.iter().zip(*seconds);
+    ) -> Self {
+        let times = *(ranks.iter())
+            .max_by(|left, right| left.get_end_seconds().total_cmp(&right.get_end_seconds()))
+            .expect("a mount has a rank");
+        let neighbors = ranks.iter().filter(|rank| rank.job == times.job);
+        let lock_ends = Vec::from_iter(neighbors.flat_map(|rank| {
+            let ends = steps.iter().zip(&rank.step_seconds);
             ends.filter_map(|(step, &end)| step.locks_directory.then_some(end))
         }));
         let get_age = |seconds: f64| Duration::from_secs_f64((history_seconds - seconds).max(0.0));
-        let mut start = 0.0;
-        for (step, &end) in steps.iter().zip(&self.step_seconds) {
+        let mut previous_end = 0.0;
+        let explain_step = |(step, &end): (&Step, &f64)| {
+            let start = std::mem::replace(&mut previous_end, end);
             let earlier_ends =
                 (lock_ends.iter().copied()).filter(|other| step.locks_directory && *other < end);
-            self.steps.push(StepTimes {
+            StepTimes {
                 name: step.name.to_owned(),
                 seconds: end - start,
                 kernel_lock_seconds: earlier_ends.fold(start, f64::max) - start,
                 waits: history.sum_waits(get_age(start), get_age(end)),
-            });
-            start = end;
+            }
+        };
+        Self {
+            steps: Vec::from_iter(steps.iter().zip(&times.step_seconds).map(explain_step)),
+            times: times.clone(),
+            host_load,
         }
     }
 
     /// Returns the rank whose last step ended last.
-    pub fn select_from(ranks: impl Iterator<Item = Self>) -> Option<Self> {
-        let get_end_seconds = |rank: &Self| rank.step_seconds.last().copied().unwrap_or(0.0);
-        ranks.max_by(|left, right| get_end_seconds(left).total_cmp(&get_end_seconds(right)))
+    pub fn select_from(ranks: impl IntoIterator<Item = Self>) -> Option<Self> {
+        (ranks.into_iter()).max_by(|left, right| {
+            (left.times.get_end_seconds()).total_cmp(&right.times.get_end_seconds())
+        })
     }
 }
 
 impl fmt::Display for SlowestRank {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self {
+        let RankTimes {
             rank,
             job,
             mount,
             host,
             ..
-        } = self;
+        } = &self.times;
         write!(
             formatter,
             "slowest rank {rank} of job {job} on mount {mount}:"
@@ -124,40 +123,13 @@ impl fmt::Display for SlowestRank {
         write!(
             formatter,
             " host {host} stalled {:.3} s",
-            self.host_stall_seconds
+            self.host_load.stall_seconds
         )?;
-        match 100.0 * self.host_steal_fraction {
+        match 100.0 * self.host_load.steal_fraction {
             percent @ 1.0.. => write!(formatter, ", steal {percent:.0}%"),
             _ => Ok(()),
         }
     }
-}
-
-/// Returns the longest time for which this thread was runnable and did not run, from `start` until
-/// `stop` is set. It makes no filesystem call, so that time is the host's and not the filesystem's.
-pub fn measure_longest_stall(start: Instant, stop: &StopFlag) -> Duration {
-    let mut longest_stall = start.elapsed();
-    let mut previous_time = Instant::now();
-    while !stop.is_set() {
-        thread::sleep(STALL_PROBE_INTERVAL);
-        let elapsed = std::mem::replace(&mut previous_time, Instant::now()).elapsed();
-        longest_stall = longest_stall.max(elapsed.saturating_sub(STALL_PROBE_INTERVAL));
-    }
-    longest_stall
-}
-
-/// Also returns the share of this host's CPU demand that the hypervisor withheld while `work` ran. It
-/// does so in slices that are too short for [`measure_longest_stall`].
-pub fn measure_steal<T>(work: impl FnOnce() -> T) -> (T, f64) {
-    let read_ticks = || {
-        KernelStats::current().map_or([0; 2], |KernelStats { total, .. }| {
-            let used_ticks = total.user + total.nice + total.system;
-            [total.steal.unwrap_or(0), used_ticks]
-        })
-    };
-    let (before, output, after) = (read_ticks(), work(), read_ticks());
-    let [stolen, used] = [0, 1].map(|index| after[index].saturating_sub(before[index]) as f64);
-    (output, stolen / (stolen + used).max(1.0))
 }
 
 #[cfg(test)]
@@ -166,51 +138,48 @@ mod tests {
 
     use super::*;
 
-    fn create_rank((rank, step_seconds): (usize, [f64; 2])) -> SlowestRank {
-        SlowestRank {
-            job: 0,
-            rank,
-            mount: 0,
-            host: 0,
-            step_seconds: step_seconds.to_vec(),
-            steps: Vec::new(),
-            host_stall_seconds: 0.0,
-            host_steal_fraction: 0.0,
-        }
-    }
-
-    #[test]
-    fn each_step_has_its_lock_time_and_its_part_of_the_waits() {
+    /// Rank 0 of one mount has the first of `step_seconds`, and so on.
+    fn explain_ranks(step_seconds: &[[f64; 2]], history: &WaitHistory) -> SlowestRank {
         let steps = [("create", true), ("fsync", false)].map(|(name, locks_directory)| Step {
             name,
             locks_directory,
         });
-        let history = WaitHistory([(WaitKind::Drive, vec![(2_500_000, 1_250_000)])].into());
-        let mut rank = create_rank((7, [1.0, 2.0]));
-        rank.explain_steps(
-            &steps,
-            &[&[0.25, 0.875], &[0.75, 1.5], &[1.0, 2.0]],
-            &history,
-            3.0,
+        let ranks = Vec::from_iter(
+            step_seconds
+                .iter()
+                .zip(0..)
+                .map(|(seconds, rank)| RankTimes {
+                    job: 0,
+                    rank,
+                    mount: 0,
+                    host: 0,
+                    step_seconds: seconds.to_vec(),
+                }),
         );
-        let expected = "slowest rank 7 of job 0 on mount 0: create 1.000 (kernel lock 0.75, drives 0.50), \
+        SlowestRank::new(
+            &Vec::from_iter(&ranks),
+            &steps,
+            HostLoad::default(),
+            history,
+            3.0,
+        )
+    }
+
+    #[test]
+    fn each_step_has_its_lock_time_and_its_part_of_the_waits() {
+        let history = WaitHistory([(WaitKind::Drive, vec![(2_500_000, 1_250_000)])].into());
+        let mut rank = explain_ranks(&[[0.25, 0.875], [0.75, 1.5], [1.0, 2.0]], &history);
+        let expected = "slowest rank 2 of job 0 on mount 0: create 1.000 (kernel lock 0.75, drives 0.50), \
                         fsync 1.000 (drives 0.75), host 0 stalled 0.000 s";
         assert_eq!(rank.to_string(), expected);
-        rank.host_steal_fraction = 0.42;
+        rank.host_load.steal_fraction = 0.42;
         assert_eq!(rank.to_string(), format!("{expected}, steal 42%"));
     }
 
     #[test]
     fn selection_compares_only_the_last_step() {
-        let ranks = [[0.9, 1.0], [0.1, 2.0], [0.5, 1.5]].into_iter().enumerate();
-        let ranks = ranks.map(create_rank);
-        assert_eq!(SlowestRank::select_from(ranks).unwrap().rank, 1);
-    }
-
-    #[test]
-    fn stall_includes_a_late_start() {
-        let (stall, stop) = (Duration::from_secs(3), StopFlag::default());
-        stop.set();
-        assert!(measure_longest_stall(Instant::now() - stall, &stop) >= stall);
+        let mounts = [&[[0.9, 1.0], [0.1, 2.0]][..], &[[0.5, 1.5]]];
+        let ranks = mounts.map(|seconds| explain_ranks(seconds, &WaitHistory::default()));
+        assert_eq!(SlowestRank::select_from(ranks).unwrap().times.rank, 1);
     }
 }

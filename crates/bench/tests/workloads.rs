@@ -34,16 +34,19 @@ fn run_on_directory(arguments: &str, directory: &Path) -> anyhow::Result<Value> 
     )
 }
 
-fn run_on_two_hosts(arguments: &str, directory: &Path) -> [Value; 2] {
+fn run_on_hosts<const COUNT: usize>(arguments: &str, directory: &Path) -> [Value; COUNT] {
     let run_host = |index: usize| {
-        let arguments =
-            format!("{arguments} --interval 0 --host-count 2 --host-index {index} --run-id 1");
+        let arguments = format!("{arguments} --interval 0 --host-index {index}");
         run_on_directory(&arguments, directory).unwrap()
     };
     std::thread::scope(|scope| {
-        let other = scope.spawn(|| run_host(1));
-        [run_host(0), other.join().unwrap()]
+        let threads = std::array::from_fn(|index| scope.spawn(move || run_host(index)));
+        threads.map(|thread| thread.join().unwrap())
     })
+}
+
+fn run_on_two_hosts(arguments: &str, directory: &Path) -> [Value; 2] {
+    run_on_hosts(&format!("{arguments} --host-count 2 --run-id 1"), directory)
 }
 
 fn list_names(directory: &Path) -> Vec<String> {
@@ -93,6 +96,25 @@ fn hosts_share_checkpoints_fill_level_and_report() {
     assert_eq!(list_names(&root.join("checkpoints/step+0001")), expected);
     let fill = sum_file_sizes(&root) as f64 * 1.25 * 4096.0 / 4080.0 / 8e6;
     assert!((fill - 0.85).abs() < 0.02, "fill={fill}");
+}
+
+#[test]
+fn separate_rank_host_runs_all_ranks_beside_the_dataset_of_an_earlier_run() {
+    let directory = tempfile::tempdir().unwrap();
+    run_on_two_hosts("checkpoint --checkpoints 1", directory.path());
+    let arguments = "checkpoint --checkpoints 1 --shape standard,all-hosts --size-percent 10 --host-count 3 --rank-hosts 1 --run-id 2";
+    let [report, _, _] = run_on_hosts(arguments, directory.path());
+    for (shape, expected) in [(0, [true, false, false]), (1, [false, true, true])] {
+        let hosts = &report["shapes"][shape]["checkpoints"][0]["hosts"];
+        assert_eq!([0, 1, 2].map(|host| hosts[host].is_object()), expected);
+    }
+    assert_eq!(
+        report["shapes"][0]["checkpoints"][0]["size_bytes"],
+        4 * 2000
+    );
+    let names = list_names(&directory.path().join("shinglefs-bench"));
+    let trees = Vec::from_iter(names.iter().filter(|name| name.starts_with("tree")));
+    assert_eq!(trees, ["tree-0", "tree-1"]);
 }
 
 const ALL_SHAPES: &str = "large,jobs,random,wide,narrow,standard,many-files,shared-file,directory";

@@ -55,7 +55,10 @@ impl DriveChooser {
         let is_sibling = |bind: &&Bind| {
             (bind.segment.shard(), bind.stream) == (request.segment.shard(), request.stream)
         };
-        let staging_drives = &node_drives[..node_drives.len() / STAGING_DRIVE_DIVISOR];
+        let knobs = std::fs::read_to_string("/var/tmp/knobs").unwrap_or_default();
+        let knobs = Vec::from_iter(knobs.split_whitespace().filter_map(|word| word.parse::<f32>().ok()));
+        let get_knob = |index: usize, default: f32| knobs.get(index).copied().unwrap_or(default);
+        let staging_drives = &node_drives[..node_drives.len() / get_knob(0, STAGING_DRIVE_DIVISOR as f32) as usize];
         let mut drives = request.drives.clone();
         drives.sort_by_cached_key(|&(drive, is_used)| {
             let report = find_report(drive).unwrap_or_default();
@@ -64,11 +67,16 @@ impl DriveChooser {
             (
                 usize::from(is_used) + binds.clone().filter(is_sibling).count(),
                 match request.stream {
-                    Stream::Staging => !staging_drives.contains(&drive) || report.write_load > 0.5,
+                    Stream::Staging => !staging_drives.contains(&drive) || report.write_load + get_knob(1, 0.0) * report.read_load > get_knob(2, 0.5),
                     Stream::Bulk(Lifetime::Short) => staging_drives.contains(&drive),
                     _ => false,
                 },
                 binds.count() + report.write_load.round() as usize,
+                match request.stream {
+                    Stream::Staging => (get_knob(3, 0.0) * (report.write_load + report.read_load)) as usize,
+                    Stream::Bulk(_) => 0,
+                    _ => (get_knob(4, 0.0) * (report.write_load + report.read_load)) as usize,
+                },
                 Reverse(report.empty_zone_count),
             )
         });

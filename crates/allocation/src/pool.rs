@@ -12,7 +12,7 @@ use shinglefs_protocol::grant::{
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::{
-    BLOCK_PAYLOAD_BYTES, Error, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result,
+    BLOCK_PAYLOAD_BYTES, Error, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result, SegmentId,
 };
 use tokio::time::Instant;
 
@@ -27,6 +27,9 @@ use crate::{Context, Reply, ShardTables};
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
 /// A shard whose writers have waited this much longer gets the next writable segment first.
 const PRIORITY_MARGIN: Duration = Duration::from_millis(1500);
+/// A quiet user's stripes may exceed a segment's backlog by this many cells. The drives serve that
+/// backlog as a burst only once an append of the burst waits behind it.
+const QUIET_USER_CELL_COUNT: u32 = 2;
 /// Only repeated requests and reservations are retired, so this outlasts any retransmission.
 const MAX_RETIRED_ID_COUNT: usize = 16_384;
 
@@ -459,9 +462,10 @@ impl Pool {
             admitted.filter_map(|waiter| waiter.find_turn_user(now)),
             now,
         );
+        let mut may_exceed = turn_uid.is_some_and(|uid| self.turns.is_quiet(uid, now));
         while let Some(waiter) = self.waiters.get(index) {
-            let has_turn =
-                (waiter.find_turn_user(now)).is_none_or(|user| Some(user.uid) == turn_uid);
+            let turn_user = waiter.find_turn_user(now);
+            let has_turn = turn_user.is_none_or(|user| Some(user.uid) == turn_uid);
             let mut stripe = None;
             let is_admitted = waiter.is_admitted(context);
             if may_grant && is_admitted && has_turn {
@@ -478,6 +482,13 @@ impl Pool {
                     context,
                 );
                 may_grant = stripe.is_some() || own_worst != worst;
+            }
+            if stripe.is_none() && may_exceed && is_admitted && has_turn && turn_user.is_some() {
+                stripe = (self.choose_backlogged_segment(context)).and_then(|id| {
+                    self.segments
+                        .grant_segment_stripe(id, &waiter.request, context)
+                });
+                may_exceed = stripe.is_some();
             }
             if let Some(stripe) = &stripe {
                 (self.reservations)
@@ -509,6 +520,18 @@ impl Pool {
                 .send(result);
         }
         has_granted
+    }
+
+    /// Returns the segment for a quiet user's stripe if all have a full backlog.
+    fn choose_backlogged_segment(&self, context: &Context) -> Option<SegmentId> {
+        let cell_block_count = context.placer.map.parameters.max_cell_block_count();
+        let full_backlog = compute_backlog_cell_count(context) * cell_block_count;
+        let backlogs = full_backlog..full_backlog + QUIET_USER_CELL_COUNT * cell_block_count;
+        let segment = (self.segments.iter())
+            .filter(|segment| segment.is_active && segment.phase == Phase::Writable)
+            .filter(|segment| segment.condition == Condition::Healthy)
+            .min_by_key(|segment| segment.get_backlog())?;
+        (backlogs.contains(&segment.get_backlog())).then_some(segment.layout.id)
     }
 
     /// Returns the error for a `waiter` that must not wait any longer.

@@ -36,6 +36,12 @@ impl UserTurns {
         Some(usages.min_by(|left, right| left.1.total_cmp(&right.1))?.0)
     }
 
+    /// Whether `uid` has had under half as much as another user.
+    pub fn is_quiet(&self, uid: u32, now: Instant) -> bool {
+        let usage = self.get_usage(uid, now);
+        (self.0.keys()).any(|&other| self.get_usage(other, now) > 2.0 * usage)
+    }
+
     pub fn record_grant(&mut self, requester: Requester, length_bytes: usize, now: Instant) {
         if !self.0.contains_key(&requester.uid) {
             (self.0).retain(|_, (_, time)| (now - *time).as_secs_f64() < 10.0 * HISTORY_SECONDS);

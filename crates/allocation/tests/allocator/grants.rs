@@ -24,6 +24,20 @@ fn burst_of_any_mount_count_uses_every_drive_once() {
 }
 
 #[test]
+fn quiet_user_gets_two_stripes_of_each_segment_beyond_the_backlog_of_another() {
+    let mut model = Model::new(20, 6, 1000, 1);
+    let grant_counts = [1, 2].map(|uid| {
+        let mut replies = Vec::from_iter((0..60).map(|_| {
+            let request = model.build_request(BULK, uid.into());
+            model.send_user_request(request, Some(uid))
+        }));
+        replies.retain_mut(|reply| reply.try_recv().is_ok());
+        replies.len()
+    });
+    assert_eq!(grant_counts, [12 * 4, 12 * 2]);
+}
+
+#[test]
 fn light_writers_share_one_segment() {
     let mut model = Model::new(20, 6, 1000, 1);
     for session in 0..512 {

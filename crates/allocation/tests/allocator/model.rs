@@ -248,8 +248,13 @@ impl Model {
     }
 
     pub fn send_request(&mut self, request: GrantStripe) -> Pending {
+        self.send_user_request(request, None)
+    }
+
+    pub fn send_user_request(&mut self, request: GrantStripe, uid: Option<u32>) -> Pending {
         let (reply, receiver) = oneshot::channel();
-        self.allocator.request_stripe(request, None, reply);
+        let requester = uid.map(shinglefs_protocol::share::Requester::with_default_weight);
+        self.allocator.request_stripe(request, requester, reply);
         self.run_tasks();
         receiver
     }

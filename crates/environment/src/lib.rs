@@ -1,8 +1,10 @@
-//! The wall clock, the suspend clock and the random number generator of one process.
+//! The wall clock, the suspend clock and the random number generator of one process, and its
+//! estimates of delays.
 //!
 //! Production code takes them from an [`Environment`] and takes monotonic time from `tokio::time`,
 //! so a seeded simulation replays exactly.
 
+mod delay;
 mod suspend;
 
 use std::sync::Arc;
@@ -13,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::Instant;
 
+pub use delay::{DelayEstimator, MovingMean};
 use suspend::{SuspendDetector, read_system_suspend_clock};
 
 type WallClock = dyn Fn() -> SystemTime + Send + Sync;

@@ -8,17 +8,20 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shinglefs_environment::{DelayEstimator, MovingMean};
 use shinglefs_protocol::cluster::DelayCause;
 use tokio::time::{Instant, sleep};
 
+use self::round_trips::SLOW_ROUND_TRIP;
 use crate::context::HostContext;
 
 /// Ten commits of a hard disk, and more than a transfer of leadership takes.
 pub(crate) const SLOW_DELAY: Duration = Duration::from_millis(50);
 /// Equal drives and links differ by less than this factor, whatever their load.
 const SLOW_FACTOR: u32 = 4;
-/// Longer than the longest pause that a leader survives, so that no single pause is sustained.
-const SUSTAINED_DURATION: Duration = Duration::from_secs(1);
+/// The horizon of a mean that follows the current delay. A single delay of 95 ms raises it to
+/// [`SLOW_ROUND_TRIP`], and a constant one of 25 ms does after 0.4 s.
+const RECENT_DURATION: Duration = Duration::from_millis(500);
 /// How long a node avoids leadership after it was slow. A fault that recurs less often than this
 /// costs a group about 1% of its time.
 const PENALTY_DURATION: Duration = Duration::from_secs(60);
@@ -34,61 +37,6 @@ pub(crate) fn is_much_slower(delay: Duration, other_delay: Duration, min_delay: 
     delay > min_delay.max(other_delay.saturating_mul(SLOW_FACTOR))
 }
 
-/// A mean in which each sample counts for as long as it has lasted.
-#[derive(Clone, Copy)]
-pub(crate) struct MovingMean {
-    time_constant: Duration,
-    mean: Duration,
-}
-
-impl MovingMean {
-    pub fn new(time_constant: Duration, mean: Duration) -> Self {
-        Self {
-            time_constant,
-            mean,
-        }
-    }
-
-    /// `elapsed` is the time since the previous sample.
-    pub fn add_sample(&mut self, sample: Duration, elapsed: Duration) {
-        let weight = elapsed.div_duration_f64(elapsed + self.time_constant);
-        self.mean = sample.mul_f64(weight) + self.mean.mul_f64(1.0 - weight);
-    }
-
-    pub fn get_mean(&self) -> Duration {
-        self.mean
-    }
-}
-
-#[derive(Default)]
-struct DelayEstimate {
-    /// The time in slow samples, less a quarter of that in the others.
-    slow_duration: Duration,
-    last_slow_delay: Duration,
-}
-
-impl DelayEstimate {
-    /// `elapsed` is the time since the previous sample.
-    pub fn add_sample(&mut self, delay: Duration, elapsed: Duration) {
-        if delay > SLOW_DELAY {
-            self.slow_duration = (self.slow_duration + elapsed).min(SUSTAINED_DURATION * 5 / 4);
-            self.last_slow_delay = delay;
-        } else {
-            self.slow_duration = self.slow_duration.saturating_sub(elapsed / 4);
-        }
-    }
-
-    /// Returns the last slow sample if it is recent, and otherwise zero.
-    fn get_recent_delay(&self) -> Duration {
-        self.last_slow_delay * u32::from(!self.slow_duration.is_zero())
-    }
-
-    /// Returns the last slow sample if such samples persist, and otherwise zero.
-    pub fn get_sustained_delay(&self) -> Duration {
-        self.last_slow_delay * u32::from(self.slow_duration >= SUSTAINED_DURATION)
-    }
-}
-
 /// The delay of a node's process and drive, which all of its replicas share.
 pub(crate) struct DelayMonitor {
     start_time: Instant,
@@ -98,10 +46,12 @@ pub(crate) struct DelayMonitor {
     max_gap_ms: AtomicU64,
     /// The mean time by which samples were late, and when the next one is.
     queue_delay: Mutex<(MovingMean, Option<Instant>)>,
-    estimate: Mutex<DelayEstimate>,
+    estimate: Mutex<DelayEstimator>,
     /// The part of `estimate` that the drive does not cause.
-    pause_estimate: Mutex<DelayEstimate>,
-    link_estimate: Mutex<DelayEstimate>,
+    pause_estimate: Mutex<DelayEstimator>,
+    link_estimate: Mutex<DelayEstimator>,
+    /// The same samples, at the lower threshold that applies to a leader.
+    leader_link_estimate: Mutex<DelayEstimator>,
     fault_time: Mutex<Option<Instant>>,
     /// Whether other processes cannot call this node, although its own calls may work.
     is_unreachable: AtomicBool,
@@ -113,13 +63,11 @@ impl DelayMonitor {
             start_time: Instant::now(),
             activity_ms: AtomicU64::new(0),
             max_gap_ms: AtomicU64::new(0),
-            queue_delay: Mutex::new((
-                MovingMean::new(SUSTAINED_DURATION / 2, Duration::ZERO),
-                None,
-            )),
-            estimate: Mutex::default(),
-            pause_estimate: Mutex::default(),
-            link_estimate: Mutex::default(),
+            queue_delay: Mutex::default(),
+            estimate: Mutex::new(DelayEstimator::new(SLOW_DELAY)),
+            pause_estimate: Mutex::new(DelayEstimator::new(SLOW_DELAY)),
+            link_estimate: Mutex::new(DelayEstimator::new(SLOW_DELAY)),
+            leader_link_estimate: Mutex::new(DelayEstimator::new(SLOW_ROUND_TRIP)),
             fault_time: Mutex::default(),
             is_unreachable: AtomicBool::new(false),
         }
@@ -151,7 +99,7 @@ impl DelayMonitor {
             sleep(interval).await;
             let elapsed = start_time.elapsed();
             let lateness = elapsed.saturating_sub(interval + TIMER_SLACK);
-            queue_delay.add_sample(lateness, elapsed);
+            queue_delay.add_timed_sample(lateness, elapsed, RECENT_DURATION);
             *self.queue_delay.lock() = (queue_delay, None);
             self.record_activity();
             let max_gap = Duration::from_millis(self.max_gap_ms.swap(0, Ordering::Relaxed));
@@ -179,8 +127,15 @@ impl DelayMonitor {
         duration.saturating_sub(self.estimate_queueing())
     }
 
-    pub fn get_recent_delay(&self) -> Duration {
-        self.estimate.lock().get_recent_delay()
+    /// Returns the delay that this node would add as a leader. A node between two bursts of delay is
+    /// no better than a leader in one, so recurrent delays count too.
+    ///
+    /// A recent delay of the link does not. The map leader may have caused it, and a leader measures it.
+    pub fn get_expected_delay(&self) -> Duration {
+        let estimate = *self.estimate.lock();
+        (estimate.get_recent_delay())
+            .max(estimate.get_recurrent_delay())
+            .max(self.leader_link_estimate.lock().get_recurrent_delay())
     }
 
     pub fn get_sustained_delay(&self) -> Duration {
@@ -188,7 +143,9 @@ impl DelayMonitor {
     }
 
     pub fn record_round_trip(&self, round_trip: Duration, elapsed: Duration) {
-        (self.link_estimate.lock()).add_sample(self.subtract_queueing(round_trip), elapsed);
+        let round_trip = self.subtract_queueing(round_trip);
+        self.link_estimate.lock().add_sample(round_trip, elapsed);
+        (self.leader_link_estimate.lock()).add_sample(round_trip, elapsed);
     }
 
     pub fn find_cause(&self) -> Option<DelayCause> {

@@ -47,7 +47,7 @@ pub(crate) struct AppendReply {
     pub max_pinned_id: Option<u64>,
     /// How long the drive has not completed a command, or zero if that is below the term timeout.
     pub stall_duration: Duration,
-    /// The recent delay of the node's process and drive, or zero if they are not slow.
+    /// The delay that the node would add as a leader, or zero if it is not slow.
     pub delay: Duration,
     /// The time between the request's arrival and this reply.
     pub handling_duration: Duration,

@@ -252,7 +252,7 @@ impl Replica {
             self.restart_election_timer(vote);
         }
         Ok(AppendReply {
-            delay: self.context.delays.get_recent_delay(),
+            delay: self.context.delays.get_expected_delay(),
             handling_duration: start_time.elapsed(),
             response: result.into(),
             generations: self.list_append_generations(is_pipelined)?,

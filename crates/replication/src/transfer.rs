@@ -2,7 +2,7 @@
 //! divergent, or whose drive is full.
 //!
 //! Invariant: a leader hands over by itself only to a voter that is better in the same respect, so
-//! leadership settles when all nodes are slow or all drives are full.
+//! leadership settles when all nodes are slow, even in bursts, or all drives are full.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -122,10 +122,10 @@ impl Replica {
                 self.group
             ),
         })?;
-        self.hand_over(&target).await
+        self.transfer_to_voter(&target).await
     }
 
-    async fn hand_over(&self, target: &Member) -> Result<()> {
+    async fn transfer_to_voter(&self, target: &Member) -> Result<()> {
         let mut leadership = self.leadership.subscribe();
         let raft = self.get_raft()?;
         (raft.trigger().transfer_leader(target.replica).await).map_err(convert_raft_error)?;
@@ -204,7 +204,7 @@ impl Replica {
                 "its process or metadata drive is slow",
             )));
         }
-        let Some((voter, report)) = followers.first().cloned() else {
+        let Some((voter, _)) = followers.first().cloned() else {
             // No voter may become verified until a leader has replaced a lost one.
             if self.is_divergent() {
                 let voter = self.find_non_divergent_follower()?;
@@ -231,11 +231,16 @@ impl Replica {
         let peers = self.list_voters()?.into_iter().map(|voter| voter.replica);
         let link = self.contacts.lock().round_trips.estimate_own_link(peers);
         let is_slower = |round_trip| is_much_slower(link.recent, round_trip, SLOW_ROUND_TRIP);
+        let Some((voter, report)) =
+            (followers.into_iter()).find(|(_, report)| is_slower(report.delay))
+        else {
+            return Ok(None);
+        };
         // A comparison takes a further round trip on the slow link. Without one, each voter hands over at
         // most twice during its penalty. All followers get one if the delay of this leader jumps by a lease.
         let is_unpenalized = report.readiness == Readiness::Ready || !context.delays.has_penalty();
         let mut is_link_slow = is_slower(link.usual) && is_stable && is_unpenalized;
-        if !is_link_slow && is_slower(Duration::ZERO) && Instant::now() >= *comparison_time {
+        if !is_link_slow && Instant::now() >= *comparison_time {
             let connection = PeerConnection {
                 replica: self.clone(),
                 target: voter.clone(),
@@ -262,7 +267,7 @@ impl Replica {
             if let Some((voter, reason)) = self.find_successor(&mut comparison_time).await?
                 && leadership.borrow().is_some()
             {
-                let result = self.hand_over(&voter).await;
+                let result = self.transfer_to_voter(&voter).await;
                 tracing::warn!(group = %self.group, node = %voter.node, reason, ?result, "an unfit leader has handed over");
             }
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use shinglefs_environment::MovingMean;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
 use shinglefs_protocol::{DriveId, NodeId};
 use tokio::time::Instant;
@@ -29,24 +30,26 @@ pub(crate) enum Delay {
 /// A moving average for each drive, of about `SAMPLE_COUNT` samples.
 #[derive(Default)]
 struct DriveAverages<const SAMPLE_COUNT: u8> {
-    /// In seconds, with the time of the last sample.
-    drives: BTreeMap<DriveId, (f64, Instant)>,
-    mean_seconds: f64,
+    /// With the time of the last sample.
+    drives: BTreeMap<DriveId, (MovingMean, Instant)>,
+    all_drives: MovingMean,
 }
 
 impl<const SAMPLE_COUNT: u8> DriveAverages<SAMPLE_COUNT> {
-    fn get_seconds(&self, drive: DriveId) -> f64 {
-        (self.drives.get(&drive)).map_or(self.mean_seconds, |(seconds, time)| {
+    fn get_mean(&self, drive: DriveId) -> Duration {
+        let mut mean = self.all_drives;
+        if let Some((own_mean, time)) = self.drives.get(&drive) {
             let weight = 0.5f64.powf(time.elapsed().div_duration_f64(AVERAGE_HALF_LIFE));
-            weight * seconds + (1.0 - weight) * self.mean_seconds
-        })
+            mean.add_sample(own_mean.get_mean(), weight);
+        }
+        mean.get_mean()
     }
 
     fn add_sample(&mut self, drive: DriveId, sample: Duration) {
-        let (sample, previous) = (sample.as_secs_f64(), self.get_seconds(drive));
-        let seconds = previous + (sample - previous) / f64::from(SAMPLE_COUNT);
-        self.drives.insert(drive, (seconds, Instant::now()));
-        self.mean_seconds += (sample - self.mean_seconds) / MEAN_SAMPLE_COUNT;
+        let mut mean = MovingMean::new(self.get_mean(drive));
+        mean.add_sample(sample, 1.0 / f64::from(SAMPLE_COUNT));
+        self.drives.insert(drive, (mean, Instant::now()));
+        self.all_drives.add_sample(sample, 1.0 / MEAN_SAMPLE_COUNT);
     }
 }
 
@@ -101,13 +104,11 @@ impl DriveDelays {
         node_delay
             .or(is_slow.then_some(Delay::Slow))
             .or(is_link_saturated.then_some(SATURATED_LINK_DELAY))
-            .unwrap_or_else(|| {
-                Delay::Queued(Duration::from_secs_f64(self.lateness.get_seconds(drive)))
-            })
+            .unwrap_or_else(|| Delay::Queued(self.lateness.get_mean(drive)))
     }
 
     pub(crate) fn estimate_latency(&self, drive: DriveId) -> Duration {
-        Duration::from_secs_f64(self.latency.get_seconds(drive))
+        self.latency.get_mean(drive)
     }
 
     pub(crate) fn record_read(&mut self, drive: DriveId, latency: Duration, slack: Duration) {

@@ -10,6 +10,7 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, try_join};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use shinglefs_environment::MovingMean;
 use shinglefs_protocol::cluster::ClusterParameters;
 use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::grant::{BurstSize, Lag};
@@ -44,6 +45,8 @@ const MAX_HEDGE_BURST: f64 = 16.0;
 /// Beyond the budget, a late stripe is hedged after this multiple of its time so far. Its last
 /// columns have then taken ten times as long as the others, which no general overload explains.
 const UNBUDGETED_HEDGE_DELAY_FACTOR: u32 = 4;
+/// The share of one append in the mean of their durations.
+const APPEND_WEIGHT: f64 = 0.25;
 const RETRY_BACKOFF_STEP: Duration = Duration::from_millis(20);
 const MAX_RETRY_BACKOFF: Duration = Duration::from_secs(1);
 
@@ -58,7 +61,7 @@ struct Inner {
     hedge_budget: HedgeBudget,
     waits: WaitLog,
     /// The moving average of the appends that were not hedged. Busy drives differ by about as much.
-    append_duration: Mutex<Duration>,
+    append_duration: Mutex<MovingMean>,
     /// With one permit for each byte of [`MAX_UNSENT_STRIPE_COUNT`] stripes.
     streams: Mutex<BTreeMap<(ShardId, Stream), StreamEntry>>,
 }
@@ -315,7 +318,7 @@ impl<'a> Write<'a> {
             IoClass::Bulk | IoClass::SmallWrite | IoClass::Write => FOREGROUND_MAX_LAG,
             _ => BACKGROUND_MAX_LAG,
         };
-        let max_lag = min_lag.max(2 * *self.writer.append_duration.lock());
+        let max_lag = min_lag.max(2 * self.writer.append_duration.lock().get_mean());
         let task = tokio::spawn(shinglefs_rpc::inherit_requester(async move {
             let is_abandoned = || capacity_sender.is_closed();
             let grant = grants
@@ -371,8 +374,7 @@ impl<'a> Write<'a> {
             Some(lag) = wait_for_hedge => return Attempt::Late(append.result, lag),
         };
         if result.is_some() {
-            let mut average = self.writer.append_duration.lock();
-            *average = (3 * *average + start_time.elapsed()) / 4;
+            (self.writer.append_duration.lock()).add_sample(start_time.elapsed(), APPEND_WEIGHT);
         } else {
             sleep(MAX_RETRY_BACKOFF.min(RETRY_BACKOFF_STEP * failure_count)).await;
         }

@@ -6,15 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use shinglefs_environment::MovingMean;
 use tokio::time::Instant;
 
-use crate::delay::MovingMean;
+use crate::delay::RECENT_DURATION;
 use crate::types::ReplicaId;
 
 /// A checkpoint makes about 45 calls in succession on each mount. This delay doubles its time.
 pub(crate) const SLOW_ROUND_TRIP: Duration = Duration::from_millis(15);
-/// A single delay of 95 ms reaches [`SLOW_ROUND_TRIP`], and a constant one of 25 ms does after 0.4 s.
-const RECENT_DURATION: Duration = Duration::from_millis(500);
 const USUAL_DURATION: Duration = Duration::from_secs(10);
 /// At most two nodes are faulty, so the leader is one of them if more peers than that are slow.
 const MAX_FAULTY_PEER_COUNT: usize = 2;
@@ -36,19 +35,19 @@ struct PeerLink {
 pub(crate) struct RoundTrips(BTreeMap<ReplicaId, PeerLink>);
 
 impl RoundTrips {
-    /// `round_trip` excludes the time that the peer took, and what the load of both processes explains.
+    /// `round_trip` excludes the time that the peer took, and what the load of this process explains.
     pub fn record_reply(&mut self, peer: ReplicaId, round_trip: Duration) {
         let link = self.0.entry(peer).or_insert_with(|| PeerLink {
-            recent: MovingMean::new(RECENT_DURATION, Duration::ZERO),
+            recent: MovingMean::default(),
             // The recent mean of a link that was slow from the start then never seems to have risen.
-            usual: MovingMean::new(USUAL_DURATION, round_trip),
+            usual: MovingMean::new(round_trip),
             reply_time: Instant::now(),
         });
         // A peer that has had no requests says nothing about the time between them.
         let elapsed = link.reply_time.elapsed().min(RECENT_DURATION);
         link.reply_time = Instant::now();
-        link.recent.add_sample(round_trip, elapsed);
-        link.usual.add_sample(round_trip, elapsed);
+        (link.recent).add_timed_sample(round_trip, elapsed, RECENT_DURATION);
+        (link.usual).add_timed_sample(round_trip, elapsed, USUAL_DURATION);
     }
 
     pub fn get_recent_mean(&self, peer: ReplicaId) -> Duration {

@@ -12,6 +12,7 @@ use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::DeviceGeometry;
 use tokio::time::Instant;
 
+use crate::fixture::{get_log_level, get_seed};
 use crate::metadata_drives::{ROOT_GROUP, fetch_group_report, fetch_status, list_voters};
 
 const MAX_FAILOVER_DURATION: Duration = Duration::from_millis(700);
@@ -108,6 +109,7 @@ fn start_cluster(seed: u64, shard_count: u16) -> Cluster {
         shard_count,
         // A write and a flush then take as long as on a hard disk.
         max_drive_latency_ms: 5,
+        log_level: get_log_level(),
         ..ClusterOptions::default()
     };
     Cluster::start(seed, options)
@@ -229,4 +231,70 @@ fn elections_become_rare_if_all_voters_pause_for_longer_than_the_lease() {
     let term = fetch_group_report(&mut cluster, ROOT_GROUP).term;
     // A fixed election timeout gives over 50.
     assert!(term < 40, "{term} terms in two minutes");
+}
+
+/// A machine whose hypervisor takes 20% to 70% of its CPU time in bursts, for a third of the time.
+#[derive(Clone, Default)]
+struct CpuContention {
+    /// Zero between the bursts.
+    lost_fraction: f64,
+    phase_end_ms: u64,
+    slice_end_ms: u64,
+}
+
+impl CpuContention {
+    /// Returns whether the machine runs from `time_ms` on, if a time slice starts then.
+    fn start_slice(&mut self, generator: &mut ChaCha8Rng, time_ms: u64) -> Option<bool> {
+        if time_ms >= self.phase_end_ms {
+            let is_burst = generator.random_bool(1.0 / 3.0);
+            self.lost_fraction = generator.random_range(0.2..0.7) * f64::from(is_burst);
+            self.phase_end_ms = time_ms + generator.random_range(1000..6000);
+        }
+        (time_ms >= self.slice_end_ms).then(|| {
+            self.slice_end_ms = time_ms + generator.random_range(10..80);
+            !generator.random_bool(self.lost_fraction)
+        })
+    }
+}
+
+/// Returns the new terms of the root's shard in two minutes, after the first minute of contention.
+fn count_terms_under_contention(seed: u64, set_running: fn(&mut Cluster, usize, bool)) -> u64 {
+    let mut cluster = start_cluster(seed, 1);
+    let latencies = Latencies::start_callers(&mut cluster, 1);
+    let mut generator = ChaCha8Rng::seed_from_u64(seed);
+    let mut machines = vec![CpuContention::default(); cluster.options.node_count];
+    let [first_term, last_term] = [0..60_000, 60_000..180_000].map(|times_ms| {
+        latencies.take_max();
+        for time_ms in times_ms {
+            for (node, machine) in machines.iter_mut().enumerate() {
+                if let Some(is_running) = machine.start_slice(&mut generator, time_ms) {
+                    set_running(&mut cluster, node, is_running);
+                }
+            }
+            cluster.run_step();
+        }
+        (0..machines.len()).for_each(|node| set_running(&mut cluster, node, true));
+        fetch_group_report(&mut cluster, ROOT_GROUP).term
+    });
+    let (term_count, call_count) = (last_term - first_term, latencies.0.lock().len());
+    let max_latency = latencies.take_max();
+    println!("{term_count} terms, {call_count} calls, the longest {max_latency:?}");
+    term_count
+}
+
+#[test]
+fn leader_stays_if_all_voters_pause_in_bursts() {
+    let term_count = count_terms_under_contention(get_seed(), |cluster, node, is_running| {
+        cluster.set_paused(node, !is_running)
+    });
+    assert!(term_count <= 2);
+}
+
+#[test]
+fn leader_stays_if_all_links_are_slow_in_bursts() {
+    let term_count = count_terms_under_contention(get_seed(), |cluster, node, is_running| {
+        let delay = Duration::from_millis(80) * u32::from(!is_running);
+        (cluster.network).set_host_delay(&cluster.hosts[node].name, delay)
+    });
+    assert!(term_count <= 2);
 }

@@ -8,6 +8,8 @@
 //!   start do not each connect to every voter at once.
 //! - A leader that answers any request causes no probe. While it is silent, two voters hold one probe
 //!   each until they know of a successor. So the probes of an overload are two a second.
+//! - The paths to a silent leader's possible successors are checked during their election, so a search
+//!   for a relay does not follow it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,6 +35,8 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = LEADER_HOLD_TIME.saturating_add(Duration::from_secs(1));
 /// One of the voters may be the second node that has failed.
 const MAX_HELD_PROBE_COUNT: usize = 2;
+/// The checks of the paths to the voters then add a fifth to the probes of an overload.
+const MIN_PATH_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const PROBED_SEED_COUNT: usize = 5;
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(40);
@@ -123,6 +127,7 @@ struct Probes {
     last_start_time: Option<Instant>,
     /// When a leader last gave a final answer.
     reply_time: Option<Instant>,
+    path_check_time: Option<Instant>,
     /// Selects the voter that was probed last. It starts at a random value.
     voter_cursor: Option<u32>,
     /// Each returns its target.
@@ -285,6 +290,13 @@ impl LeaderRouter {
             return;
         }
         probes.last_start_time = Some(Instant::now());
+        if known_leader.is_some()
+            && (probes.path_check_time).is_none_or(|time| time.elapsed() >= MIN_PATH_CHECK_INTERVAL)
+        {
+            probes.path_check_time = Some(Instant::now());
+            (self.list_followers(group).iter())
+                .for_each(|address| self.rpc.start_path_check(address));
+        }
         let cursor = (probes.voter_cursor).map_or_else(
             || self.environment.generate_u64() as u32,
             |cursor| cursor.wrapping_add(1),
@@ -330,39 +342,44 @@ impl LeaderRouter {
         }
     }
 
+    /// Omits the last leader, which has failed or is slow to answer, unless it is the only voter.
+    fn list_followers(&self, group: GroupId) -> Vec<Address> {
+        let map = self.map.borrow().clone();
+        let voters = map.get_voters(group).iter();
+        let mut addresses =
+            Vec::from_iter(voters.filter_map(|node| Some(map.nodes.get(node)?.address.clone())));
+        if addresses.len() > 1 {
+            let last_address = self.get_last_address(group);
+            addresses.retain(|address| *address != last_address);
+        }
+        addresses
+    }
+
     fn list_probe_targets(
         &self,
         group: GroupId,
         voter_cursor: usize,
         pending_addresses: &BTreeSet<Address>,
     ) -> Vec<Address> {
-        let map = self.map.borrow().clone();
-        if map.version == 0 {
+        if self.map.borrow().version == 0 {
             let mut generator = self.environment.create_generator();
             return (self.seeds)
                 .choose_multiple(&mut generator, PROBED_SEED_COUNT)
                 .cloned()
                 .collect();
         }
-        let voters = map.get_voters(group).iter();
-        let mut addresses =
-            Vec::from_iter(voters.filter_map(|node| Some(&map.nodes.get(node)?.address)));
-        // The last leader is the one that has failed or is slow to answer.
-        if addresses.len() > 1 {
-            let last_address = self.get_last_address(group);
-            addresses.retain(|address| **address != last_address);
-        }
+        let mut addresses = self.list_followers(group);
         // A silent voter would otherwise cost an interval in each round.
         if addresses
             .iter()
-            .any(|address| !pending_addresses.contains(*address))
+            .any(|address| !pending_addresses.contains(address))
         {
-            addresses.retain(|address| !pending_addresses.contains(*address));
+            addresses.retain(|address| !pending_addresses.contains(address));
         }
         Vec::from_iter(
             addresses
                 .get(voter_cursor % addresses.len().max(1))
-                .map(|&address| address.clone()),
+                .cloned(),
         )
     }
 }

@@ -88,6 +88,13 @@ impl RpcClient {
         }
     }
 
+    /// Finds a relay to `address` in the background, if a call would need one.
+    pub fn start_path_check(&self, address: &Address) {
+        if let Some(relays) = &self.relays {
+            relays.start_path_check(address);
+        }
+    }
+
     /// Returns a handle to the same pool whose calls return the error of `check` while it fails.
     pub fn with_precondition(
         &self,
@@ -205,8 +212,8 @@ impl RpcClient {
         let wait_for_other_path = async {
             let relays = relays?;
             let mut start = channel.calls.create_call_start();
+            channel.calls.wait_for_silence(&mut start).await;
             loop {
-                channel.calls.wait_for_silence(&mut start).await;
                 if relays.get_relay(address) != relay {
                     return Some(Error::Unreachable {
                         address: address.clone(),
@@ -216,6 +223,14 @@ impl RpcClient {
                 if !self.is_silence_expected {
                     relays.start_path_check(address);
                 }
+                let has_new_relay = tokio::select! {
+                    biased;
+                    () = relays.wait_for_relay(address), if relay.is_none() => true,
+                    () = channel.calls.wait_for_silence(&mut start) => false,
+                };
+                if has_new_relay && !channel.calls.is_silent_since(&start) {
+                    channel.calls.wait_for_silence(&mut start).await;
+                }
             }
         };
         let reply = tokio::select! {
@@ -223,8 +238,8 @@ impl RpcClient {
             reply = exchange => reply,
             Some(error) = wait_for_other_path => Err(error),
         };
-        if let (Some(relays), Err(Error::Unreachable { .. })) = (relays, &reply) {
-            relays.start_path_check(address);
+        if matches!(reply, Err(Error::Unreachable { .. })) {
+            self.start_path_check(address);
         }
         let (body, payload) = reply?;
         Ok((codec::decode(&body)?, payload))

@@ -22,7 +22,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, Error, Request, Role, TrafficClass, codec, define_requests};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -95,6 +95,7 @@ struct RelayFinder {
     list_candidates: Box<ListCandidates>,
     /// The relay of each target that has one, and since when the target has had any.
     relays: RwLock<BTreeMap<Address, (Address, Instant)>>,
+    relay_added: Notify,
     search_permits: Semaphore,
     /// The last result of `list_candidates`, and its time.
     candidates: Mutex<Option<(Vec<Address>, Instant)>>,
@@ -109,6 +110,7 @@ impl RelayTable {
                 rpc,
                 list_candidates,
                 relays: RwLock::default(),
+                relay_added: Notify::new(),
                 search_permits: Semaphore::new(MAX_SEARCH_COUNT),
                 candidates: Mutex::default(),
                 direct_delays: Mutex::default(),
@@ -119,6 +121,17 @@ impl RelayTable {
 
     pub fn get_relay(&self, target: &Address) -> Option<Address> {
         Some(self.finder.relays.read().get(target)?.0.clone())
+    }
+
+    /// Returns as soon as `target` has a relay.
+    pub async fn wait_for_relay(&self, target: &Address) {
+        loop {
+            let relay_added = self.finder.relay_added.notified();
+            if self.get_relay(target).is_some() {
+                return;
+            }
+            relay_added.await;
+        }
     }
 
     /// Lists the targets that have had a relay for at least `min_duration`.
@@ -219,6 +232,7 @@ impl RelayFinder {
         let (start_time, mut next_relay) = (Instant::now(), Some(relay));
         while let Some(relay) = next_relay {
             (self.relays.write()).insert(target.clone(), (relay.clone(), start_time));
+            self.relay_added.notify_waiters();
             sleep(PING_INTERVAL).await;
             next_relay = self.find_relay(target, vec![relay.clone()]).await;
             if next_relay.is_none() {

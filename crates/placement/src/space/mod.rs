@@ -19,6 +19,7 @@ use crate::capacity::{Capacity, count_segments};
 
 use exhaustion::ExhaustionDetector;
 use reserve::{RepairTimer, can_refill_reserve};
+use slow_drives::SlowDriveHistory;
 
 /// Below this, a copy that opens two destinations could take the last of the cleaner's reserve.
 const LOW_RESERVE_SEGMENT_COUNT: u64 = 3;
@@ -36,6 +37,7 @@ pub struct SpaceTracker {
     usage: Arc<ClusterUsage>,
     exhaustion: ExhaustionDetector,
     repair: RepairTimer,
+    slow_history: SlowDriveHistory,
     start_time: Instant,
     /// Of `usage`.
     pub(crate) update_time: Instant,
@@ -59,6 +61,7 @@ impl SpaceTracker {
             usage,
             exhaustion: ExhaustionDetector::new(now),
             repair: RepairTimer::new(now),
+            slow_history: SlowDriveHistory::default(),
             start_time: now,
             update_time: now,
         }
@@ -126,7 +129,13 @@ impl SpaceTracker {
                 .filter_map(|drive| self.reports.get(drive)),
         );
         let (slow_drives, slow_seconds_per_byte, median_seconds_per_byte) =
-            slow_drives::list_slow_drives(&self.map, &readable_reports, &self.flapping_nodes);
+            slow_drives::list_slow_drives(
+                &self.map,
+                &readable_reports,
+                &self.flapping_nodes,
+                &mut self.slow_history,
+                now - self.update_time,
+            );
         let mut usage = ClusterUsage {
             capacity_bytes: capacity.total_bytes(),
             reserved_bytes: capacity.compute_reserved_bytes(&shards),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
+use shinglefs_environment::DelayEstimator;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::grant::{Lag, ReserveSpace};
@@ -72,6 +73,10 @@ pub struct Placer {
     /// The same for each node that did not answer in time. It also stays here while it has a slow drive.
     /// A segment there would probably fail, so it comes last.
     silent_nodes: BTreeMap<NodeId, Instant>,
+    /// The drives that are published as slow, or were recently. A moderately slow one leaves that list
+    /// with each large batch, and the segments that were placed on it meanwhile would be abandoned.
+    slow_drives: BTreeMap<DriveId, DelayEstimator>,
+    input_time: Option<Instant>,
     /// Until when each node that failed a bind is not asked again, and its error.
     refusals: BTreeMap<NodeId, (Instant, Error)>,
     generator: ChaCha8Rng,
@@ -85,6 +90,8 @@ impl Placer {
             nodes: WritableNodes::new(&ClusterMap::default()),
             suspected_drives: BTreeMap::new(),
             silent_nodes: BTreeMap::new(),
+            slow_drives: BTreeMap::new(),
+            input_time: None,
             refusals: BTreeMap::new(),
             generator,
         }
@@ -95,6 +102,7 @@ impl Placer {
             (self.nodes, self.map) = (WritableNodes::new(&map), map);
         }
         self.usage = usage;
+        self.update_slow_drives(now);
         self.suspected_drives.retain(|_, end_time| now < *end_time);
         self.silent_nodes.retain(|node, end_time| {
             let mut drives = self.nodes.drives.get(node).into_iter().flatten();
@@ -103,17 +111,31 @@ impl Placer {
         self.refusals.retain(|_, (end_time, _)| now < *end_time);
     }
 
+    fn update_slow_drives(&mut self, now: Instant) {
+        let elapsed = now - self.input_time.replace(now).unwrap_or(now);
+        let published_drives = &self.usage.slow_drives;
+        for &drive in published_drives {
+            (self.slow_drives.entry(drive)).or_insert_with(|| DelayEstimator::new(Duration::ZERO));
+        }
+        self.slow_drives.retain(|drive, estimator| {
+            // Only the time on the list matters here, so any positive delay serves as the sample.
+            let is_published = published_drives.contains(drive);
+            estimator.add_sample(elapsed * u32::from(is_published), elapsed);
+            is_published || !estimator.get_recent_delay().is_zero()
+        });
+    }
+
     pub fn is_avoided(&self, drive: DriveId, stream: Stream) -> bool {
         [None, Some(stream)]
             .iter()
             .any(|&stream| self.suspected_drives.contains_key(&(drive, stream)))
-            || self.usage.slow_drives.contains(&drive)
+            || self.slow_drives.contains_key(&drive)
     }
 
     /// Counts the avoided drives of each writable node that has any.
     fn count_avoided_drives(&self, stream: Stream) -> BTreeMap<NodeId, usize> {
         let suspected_drives = self.suspected_drives.keys().map(|(drive, _)| drive);
-        let drives = suspected_drives.chain(&self.usage.slow_drives);
+        let drives = suspected_drives.chain(self.slow_drives.keys());
         let nodes = BTreeSet::from_iter(drives.filter_map(|&drive| self.find_node(drive)));
         let count_drives = |node| {
             let drives = self.nodes.drives.get(&node)?.iter();
@@ -475,5 +497,28 @@ impl Placer {
             }
         };
         Ok(columns.into_iter().map(list_drives).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn drive_is_avoided_for_four_times_as_long_as_it_was_published_as_slow() {
+        let (mut placer, mut now) = (Placer::new(ChaCha8Rng::seed_from_u64(0)), Instant::now());
+        let is_avoided = |slow_count| {
+            let usage = ClusterUsage {
+                slow_drives: (0..slow_count).map(DriveId).collect(),
+                ..ClusterUsage::default()
+            };
+            now += Duration::from_millis(250);
+            placer.set_inputs(Arc::default(), Arc::new(usage), now);
+            placer.is_avoided(DriveId(0), Stream::Staging)
+        };
+        let expected = [false, true, true, true, true, false];
+        assert_eq!([0, 1, 0, 0, 0, 0].map(is_avoided), expected);
     }
 }

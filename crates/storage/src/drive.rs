@@ -130,6 +130,11 @@ impl DriveService {
         self.shared.geometry
     }
 
+    /// Returns the most blocks that one command writes.
+    pub fn get_max_transfer_block_count(&self) -> u32 {
+        (self.shared.max_transfer_bytes / BLOCK_BYTES) as u32
+    }
+
     /// Returns the empty zones beyond the reserve of `class`, or 0 for a failed drive.
     pub fn count_spare_zones(&self, class: AllocationClass) -> i64 {
         self.lock_state(self.id())

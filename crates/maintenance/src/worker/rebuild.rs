@@ -33,6 +33,9 @@ impl Worker {
         let cell_block_count = self.cluster.get_map().parameters.max_cell_block_count();
         let step_block_count = match class {
             IoClass::Repair => REPAIR_STEP_CELL_COUNT * cell_block_count,
+            // Writers wait for the zone that this move frees. Its destination is mostly slow or
+            // flapping, and then the number of commands limits it.
+            IoClass::Clean => drive.get_max_transfer_block_count(),
             _ => cell_block_count,
         };
         let source_count = usize::from(layout.data_column_count());

@@ -9,8 +9,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use anyhow::{Context, Result};
 use nix::sys::socket::{
     AddressFamily, Backlog, ControlMessage, ControlMessageOwned, MsgFlags, SockFlag, SockType,
-    UnixAddr, accept4, bind, connect, getsockopt, listen, recvmsg, sendmsg, socket, socketpair,
-    sockopt,
+    UnixAddr, accept4, bind, connect, listen, recvmsg, sendmsg, socket, socketpair,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -38,6 +37,9 @@ pub enum WorkerCommand {
         predecessor_ids: Vec<u64>,
         is_predecessor_drained: bool,
         control_address: String,
+        /// Whether the supervisor refuses each peer that could not unmount the mount.
+        #[serde(default)]
+        is_control_guarded: bool,
     },
     Drain,
     /// Unmount, commit and exit.
@@ -150,10 +152,10 @@ impl Channel {
         })
     }
 
-    /// Whether the peer is root, or the user of this process.
-    pub fn has_trusted_peer(&self) -> bool {
-        let uids = [0, rustix::process::geteuid().as_raw()];
-        getsockopt(&self.0, sockopt::PeerCredentials).is_ok_and(|peer| uids.contains(&peer.uid()))
+    /// Ignores a failure, because the command may have been interrupted.
+    pub fn send_upgrade_reply(&self, result: Result<u32>) {
+        let reply: UpgradeReply = result.map_err(|error| format!("{error:#}"));
+        let _ = self.send_message(&reply, &[]);
     }
 }
 

@@ -2,10 +2,12 @@
 //!
 //! The command's own process is the supervisor. It runs the same command line again as each worker.
 
+mod control_peer;
 mod messages;
 mod supervisor;
 mod supervisor_link;
 mod upgrade;
+mod upgrade_relay;
 mod worker;
 mod worker_process;
 
@@ -98,7 +100,9 @@ impl std::str::FromStr for MountFlags {
 }
 
 pub fn run_mount(arguments: MountArguments) -> Result<()> {
-    if std::env::var_os(WORKER_VARIABLE).is_some() {
+    if let Ok(value) = std::env::var(upgrade_relay::RELAY_VARIABLE) {
+        return upgrade_relay::run_relay(&value, &arguments.mount_point);
+    } else if std::env::var_os(WORKER_VARIABLE).is_some() {
         return worker::run_worker(&arguments);
     }
     let config = MountConfig::load(&arguments.config)?;

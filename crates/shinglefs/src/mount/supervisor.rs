@@ -19,9 +19,10 @@ use shinglefs_fuse::{Connection, MountOptions, create_marker, read_device};
 use tokio::io::unix::AsyncFd;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::control_peer::authorize_peer;
 use super::messages::{
-    CRASH_EXIT_CODE, Channel, ControlRequest, Listener, UpgradeReply, WorkerCommand,
-    register_descriptor, take_descriptor, wait_for_message,
+    CRASH_EXIT_CODE, Channel, ControlRequest, Listener, WorkerCommand, register_descriptor,
+    take_descriptor, wait_for_message,
 };
 use super::worker_process::WorkerProcess;
 use super::{MAX_SHUTDOWN_TIME, WORKER_PID_FILE_VARIABLE};
@@ -36,7 +37,7 @@ const STABLE_DURATION: Duration = Duration::from_secs(10);
 const RESENT_CRASH_LIMIT: u32 = 3;
 /// That many crashes in a series, or failed starts, end the mount.
 const MAX_FAILURE_COUNT: u32 = 6;
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+pub const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A session outlasts its worker by 30 s, unless a successor replaces it.
@@ -223,6 +224,7 @@ impl Supervisor {
             predecessor_ids: self.predecessor_ids.clone(),
             is_predecessor_drained: self.is_predecessor_drained,
             control_address: self.listener.address.clone(),
+            is_control_guarded: true,
         };
         self.predecessor_ids.insert(0, self.worker.mount_id);
         self.predecessor_ids.truncate(MAX_PREDECESSOR_COUNT);
@@ -284,15 +286,8 @@ impl Supervisor {
 
     /// Fails only if the mount cannot continue.
     async fn answer_request(&mut self, channel: Channel) -> Result<()> {
-        let send_reply = |channel: &Channel, reply: UpgradeReply| {
-            // The command may have been interrupted.
-            let _ = channel.send_message(&reply, &[]);
-        };
-        if !channel.has_trusted_peer() {
-            send_reply(
-                &channel,
-                Err("only root or the mount's user can upgrade it".into()),
-            );
+        if let Err(error) = authorize_peer(&channel) {
+            channel.send_upgrade_reply(Err(error));
             return Ok(());
         }
         let channel = register_descriptor(channel)?;
@@ -304,8 +299,7 @@ impl Supervisor {
             Ok(()) => tracing::info!("upgraded to worker {}", self.worker.process_id),
             Err(error) => tracing::error!("the upgrade has failed: {error:#}"),
         }
-        let result = result.map_err(|error| format!("{error:#}"));
-        send_reply(channel.get_ref(), result.map(|()| self.worker.process_id));
+        (channel.get_ref()).send_upgrade_reply(result.map(|()| self.worker.process_id));
         Ok(())
     }
 

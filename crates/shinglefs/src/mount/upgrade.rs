@@ -1,6 +1,6 @@
 //! `upgrade mount`: asks the supervisor of a mount to replace its worker by this binary.
 
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow};
@@ -15,9 +15,13 @@ fn request_upgrade(mount_point: &Path) -> Result<u32> {
         .context("it is no running mount of a release with `upgrade mount`")?;
     let channel = Channel::connect(&address)
         .context("cannot reach its supervisor, which needs the same network namespace")?;
-    // A supervisor that refuses this user closes the connection after its reply.
-    let send_result =
-        channel.send_message(&ControlRequest::Upgrade, &[open_own_executable()?.as_fd()]);
+    send_upgrade_request(&channel, open_own_executable()?.as_fd())
+}
+
+/// Returns the process id of the new worker.
+pub fn send_upgrade_request(channel: &Channel, executable: BorrowedFd) -> Result<u32> {
+    // A supervisor that refuses this process closes the connection after its reply.
+    let send_result = channel.send_message(&ControlRequest::Upgrade, &[executable]);
     match channel.receive_message::<UpgradeReply>(MsgFlags::empty())? {
         Some((reply, _)) => reply.map_err(|reason| anyhow!(reason)),
         None => Err(send_result.map_or_else(Into::into, |()| anyhow!("the mount has ended"))),

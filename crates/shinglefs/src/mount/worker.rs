@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::messages::{WorkerCommand, WorkerReport, take_descriptor};
 use super::supervisor_link::{SupervisorLink, create_liveness_pipe, exit_on_crash};
+use super::upgrade_relay::guard_supervisor;
 use super::{
     CLOSE_TIMEOUT, FLUSH_TIMEOUT, MountArguments, connect_client, count_workers, create_options,
 };
@@ -111,6 +112,7 @@ async fn start_worker(
         predecessor_ids,
         is_predecessor_drained,
         control_address,
+        is_control_guarded,
     } = command
     else {
         bail!("a prepared worker has received {command:?}");
@@ -123,7 +125,10 @@ async fn start_worker(
     }
     // It stays open for the rest of this process.
     std::mem::forget(create_marker(connection.device)?);
-    options.control_address = control_address;
+    options.control_address = match is_control_guarded {
+        true => control_address,
+        false => guard_supervisor(&control_address),
+    };
     let device = take_descriptor(&mut files)?;
     let inheritance = match files.pop().map(File::from) {
         Some(records) => Some(Inheritance {

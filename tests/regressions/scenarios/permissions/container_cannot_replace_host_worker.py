@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K620
 """A container that has only a read-only bind of one directory cannot replace the host's worker.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K648
 """An error of `create_file` must name the file or its directory, not "." or a descriptor.
 

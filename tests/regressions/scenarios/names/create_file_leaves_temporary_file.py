@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K648
 """`create_file` promises that no other file remains after a failure or the end of the process.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K626
 """Saving over a private file with `create_file` must not make it readable by other users.
 

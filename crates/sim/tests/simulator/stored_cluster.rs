@@ -146,7 +146,16 @@ fn count_locked_files(cluster: &mut Cluster) -> usize {
 
 #[test]
 fn cluster_of_a4452cf6_keeps_its_files_locks_quotas_and_trash() {
-    let directory = get_stored_path("a4452cf6");
+    verify_files_locks_quotas_and_trash("a4452cf6");
+}
+
+#[test]
+fn cluster_of_7321e86e_keeps_its_files_locks_quotas_and_trash() {
+    verify_files_locks_quotas_and_trash("7321e86e");
+}
+
+fn verify_files_locks_quotas_and_trash(release: &str) {
+    let directory = get_stored_path(release);
     let mut cluster = load_cluster(5, create_options(), &directory.join(ARCHIVE_NAME));
     assert_eq!(count_locked_files(&mut cluster), 6);
     verify_manifest_in(&mut cluster, &directory);
@@ -242,4 +251,9 @@ fn full_shard_of_c6e99a02_keeps_its_files() {
 #[test]
 fn full_shard_of_a4452cf6_keeps_its_files() {
     verify_full_shard("full-a4452cf6");
+}
+
+#[test]
+fn full_shard_of_7321e86e_keeps_its_files() {
+    verify_full_shard("full-7321e86e");
 }

@@ -142,3 +142,8 @@ fn logs_of_c6e99a02_keep_their_results() {
 fn logs_of_a4452cf6_keep_their_results() {
     replay_logs("a4452cf6");
 }
+
+#[test]
+fn logs_of_7321e86e_keep_their_results() {
+    replay_logs("7321e86e");
+}

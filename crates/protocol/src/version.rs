@@ -10,10 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::define_requests;
 
-/// The version of the previous release, or 9, which is the first with rolling upgrades.
+/// The version of the previous release.
 const MIN_PROTOCOL_VERSION: u16 = 9;
 /// The version of this release.
-const MAX_PROTOCOL_VERSION: u16 = 9;
+const MAX_PROTOCOL_VERSION: u16 = PROTOCOL_VERSION_10;
+/// A form that 7321e86e lacks stays unused until `ClusterMap::active_protocol_version` reaches this.
+pub const PROTOCOL_VERSION_10: u16 = 10;
 
 /// Lets a tool find the versions in an executable. The test of upgrades changes them in a copy.
 #[repr(C)]

@@ -33,11 +33,13 @@ impl RulesVersion {
     pub const V5: Self = Self(5);
     /// Release a4452cf6.
     pub const V6: Self = Self(6);
-    /// Protocol version 9.
+    /// Protocol version 9, of release 7321e86e.
     pub const V7: Self = Self(7);
+    /// Protocol version 10.
+    pub const V8: Self = Self(8);
 
     /// For the schema in `docs/format`.
-    const NAMES: &[&str] = &["V1", "V2", "V3", "V4", "V5", "V6", "V7"];
+    const NAMES: &[&str] = &["V1", "V2", "V3", "V4", "V5", "V6", "V7", "V8"];
 
     /// Returns the rules of the supported protocol version that is closest to `version`.
     pub fn from_protocol_version(version: u16) -> Self {

@@ -39,6 +39,7 @@ use mount::services::Services;
 pub use options::MountOptions;
 use requests::filesystem::FuseFilesystem;
 
+pub use takeover::compatibility::{check_cluster, check_mount_flags};
 pub use takeover::{Inheritance, read_control_address};
 
 /// One worker's service of a [`Connection`].
@@ -64,11 +65,17 @@ impl PreparedMount {
         client: Client, connection: &ConnectionInfo, device: OwnedFd, mut options: MountOptions,
         inheritance: Option<Inheritance>,
     ) -> io::Result<Self> {
+        let mut loopback_directory = None;
         if let Some(inheritance) = &inheritance {
+            loopback_directory = inheritance.records.list_values()?.pop();
             let root = inheritance.records.list_values()?.pop();
             (options.root, _) = root.ok_or_else(|| io::Error::other("the records have no root"))?;
         }
-        let (records, filesystem) = (client.records().create_file()?, FuseFilesystem::default());
+        let cluster = client.cluster().get_map().parameters.cluster;
+        let (records, filesystem) = (
+            client.records().create_file(cluster)?,
+            FuseFilesystem::default(),
+        );
         let session = connection.resume_session(filesystem.clone(), &device, &options)?;
         let location = Arc::new(MountPoint::new(
             connection.device,
@@ -80,7 +87,7 @@ impl PreparedMount {
                 .get()
                 .expect("a new session has answered FUSE_INIT"),
             barrier: RequestBarrier::new(location.clone(), options.thread_count),
-            loopback: Loopback::new(location),
+            loopback: Loopback::new(location, client.records(), loopback_directory),
             write_back_permits: Semaphore::new(MAX_WRITE_BACK_COUNT),
             direct_reads: Default::default(),
             notifier: session.notifier(),
@@ -92,8 +99,8 @@ impl PreparedMount {
         let write_back = cache::write_back::write_back_periodically(Arc::downgrade(services));
         services.dispatcher.runtime.spawn(write_back);
         requests::releases::answer_handle_checks(services);
-        if let Some(inheritance) = &inheritance {
-            takeover::take_over(services, inheritance).await?;
+        if let Some(inheritance) = inheritance {
+            takeover::take_over(services, connection.get_queue_settings(), inheritance).await?;
         }
         Ok(Self {
             records,

@@ -35,9 +35,10 @@ pub fn is_mounted(path: &Path) -> bool {
     }
 }
 
+pub const FUSE_SUPER_MAGIC: rustix::fs::FsWord = 0x6573_5546;
+
 /// Whether a living FUSE filesystem is mounted at `path`. It receives a request.
 pub fn is_fuse_mount(path: &Path) -> bool {
-    const FUSE_SUPER_MAGIC: rustix::fs::FsWord = 0x6573_5546;
     is_mounted(path) && rustix::fs::statfs(path).is_ok_and(|stats| stats.f_type == FUSE_SUPER_MAGIC)
 }
 

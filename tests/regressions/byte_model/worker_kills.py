@@ -1,4 +1,5 @@
-"""Runs the model's calls while the workers of the mounts are killed.
+"""Runs the model's calls while the workers of the mounts are killed, also during their takeover.
+Two upgrades in a row precede some kills.
 
 A call may then fail, but only on a mount whose worker has been killed since the file was opened,
 or as the first `fsync` after a loss that only `close` has reported. No call may hang or return
@@ -36,12 +37,19 @@ class WorkerKiller:
         self.future = start_thread(self.kill_workers, cluster, random, kill_count)
 
     def kill_workers(self, cluster, random, kill_count):
-        durations = []
+        durations, series_random = [], Random(str(random.getstate()))
         for _ in range(kill_count):
+            if series_random.random() < 0.2:
+                index = series_random.randrange(len(cluster.mounts))
+                for _ in range(2):
+                    cluster.upgrade_mount(index)
             time.sleep(random.uniform(0, 0.4))
             index, start_time = random.randrange(len(cluster.mounts)), time.monotonic()
             self.epochs[index] += 1
             cluster.kill_worker(index)
+            while series_random.random() < 0.3:
+                time.sleep(series_random.uniform(0, 0.05))
+                cluster.kill_worker(index)
             os.statvfs(cluster.mounts[index])
             self.epochs[index] += 1
             durations.append(time.monotonic() - start_time)

@@ -17,17 +17,25 @@ pub struct ExclusiveLock {
     sessions: Sessions,
     inode: InodeId,
     session: SessionId,
+    /// It identifies the lock to a successor.
+    pub(crate) file_id: u64,
     is_released: AtomicBool,
     _deadline_guard: DeadlineGuard,
 }
 
 impl ExclusiveLock {
-    pub(super) fn new(sessions: Sessions, inode: InodeId, session: SessionId) -> Arc<Self> {
+    pub(super) fn new(
+        sessions: Sessions,
+        inode: InodeId,
+        session: SessionId,
+        file_id: u64,
+    ) -> Arc<Self> {
         Arc::new(Self {
             _deadline_guard: sessions.require_deadlines(),
             sessions,
             inode,
             session,
+            file_id,
             is_released: AtomicBool::new(false),
         })
     }

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Buffered writes are committed before a lock is released or downgraded, and the reply that
 //!   grants a lock carries the data version. So data passes from each holder to the next.
+//! - The release of an exclusive lock fails while a file lacks writes that its holders have made.
 //! - A request that fails or is cancelled leaves its owner no lock that it did not have.
 //! - I/O waits while the session that holds a lock is in doubt. Once that session has ended, I/O
 //!   fails until the inode's last handle is closed.
@@ -203,18 +204,16 @@ impl OpenInode {
             .inspect_err(|error| self.buffer.discard_writes(error.clone()))
     }
 
+    fn list_exclusive_locks(&self, key: OwnerKey) -> Vec<Arc<ExclusiveLock>> {
+        let held = self.locks.held.lock();
+        let locks = held.exclusive_locks.range((key, 0)..=(key, u64::MAX));
+        locks.map(|(_, lock)| lock.clone()).collect()
+    }
+
     /// Commits what the holders of the exclusive locks of `key` have written to any file, such as a
     /// database's journal.
     async fn commit_dependent_writes(&self, key: OwnerKey) {
-        let locks = Vec::from_iter(
-            (self
-                .locks
-                .held
-                .lock()
-                .exclusive_locks
-                .range((key, 0)..=(key, u64::MAX)))
-            .map(|(_, lock)| lock.clone()),
-        );
+        let locks = self.list_exclusive_locks(key);
         if locks.is_empty() {
             return;
         }
@@ -257,7 +256,7 @@ impl OpenInode {
                     let mut held = self.locks.held.lock();
                     held.apply_lock(&lock, file_id, session);
                     held.update_exclusive_locks(&lock, file_id, || {
-                        ExclusiveLock::new(sessions.clone(), self.id, session)
+                        ExclusiveLock::new(sessions.clone(), self.id, session, file_id)
                     });
                     self.buffer.require_session(held.session);
                     return Ok(());
@@ -405,13 +404,16 @@ impl File {
         let _ = timeout(ANNOUNCEMENT_TIMEOUT, call).await;
     }
 
-    /// Releases all `fcntl` locks of `owner` on the inode, as closing any descriptor must.
+    /// Releases all `fcntl` locks of `owner` on the inode, as closing any descriptor must. It also reports the
+    /// dropped writes under the handle's own lock, whose release by the last close has no caller.
     pub async fn release_owner_locks(&self, owner: u64) -> Result<()> {
         let lock = create_full_unlock((false, owner));
-        match self.is_lock_holder(&lock) {
-            true => self.send_unlock(&self.wait_for_order().await, lock).await,
-            false => Ok(()),
+        if self.is_lock_holder(&lock) {
+            self.send_unlock(&self.wait_for_order().await, lock).await?;
         }
+        let locks = self.inode.list_exclusive_locks((true, self.id));
+        let pipeline = &self.inode.client.state.pipeline;
+        pipeline.check_dependent_writes(&locks, false).await
     }
 
     /// Runs `flush` first. Later lock requests of this mount wait for both, if the handle has locks.
@@ -439,8 +441,11 @@ impl File {
     /// The lock is released even if the flush fails.
     async fn send_unlock(&self, order: &Arc<OwnedMutexGuard<()>>, lock: FileLock) -> Result<()> {
         let flush_result = (self.inode.confirm_locks().await).and(self.inode.buffer.flush().await);
+        let locks = self.inode.list_exclusive_locks((lock.is_flock, lock.owner));
         let request = LockRequest::send(&self.inode, order, lock, self.id);
-        flush_result.and(request.await.map(LockRequest::keep_lock))
+        let result = flush_result.and(request.await.map(LockRequest::keep_lock));
+        let pipeline = &self.inode.client.state.pipeline;
+        result.and(pipeline.check_dependent_writes(&locks, true).await)
     }
 
     /// Returns `None` on a conflict.
@@ -452,6 +457,11 @@ impl File {
         let is_holder = self.is_lock_holder(&lock);
         if is_holder && lock.mode == LockMode::Shared {
             self.flush().await?;
+            let key = (lock.is_flock, lock.owner);
+            self.inode.commit_dependent_writes(key).await;
+            let locks = self.inode.list_exclusive_locks(key);
+            let pipeline = &self.inode.client.state.pipeline;
+            pipeline.check_dependent_writes(&locks, true).await?;
         }
         match LockRequest::send(&self.inode, &order, lock, self.id).await {
             Err(Error::File(FileError::LockConflict)) => {

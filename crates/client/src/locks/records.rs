@@ -94,7 +94,12 @@ impl OpenInode {
         for (lock, file_id) in locks {
             held.apply_lock(lock, *file_id, session);
             held.update_exclusive_locks(lock, *file_id, || {
-                ExclusiveLock::new(self.client.state.sessions.clone(), self.id, session)
+                ExclusiveLock::new(
+                    self.client.state.sessions.clone(),
+                    self.id,
+                    session,
+                    *file_id,
+                )
             });
         }
         self.buffer.require_session(held.session);
@@ -133,6 +138,14 @@ impl InheritedLocks {
 
     pub fn is_empty(&self) -> bool {
         self.records.is_empty()
+    }
+
+    /// Lists the handles through which exclusive locks have been set.
+    pub fn list_exclusive_file_ids(&self) -> BTreeSet<u64> {
+        let locks = self.records.values().flat_map(|record| &record.locks);
+        (locks.filter(|(lock, _)| lock.mode == LockMode::Exclusive))
+            .map(|(_, file_id)| *file_id)
+            .collect()
     }
 
     /// Gives the open inodes of `shard` their locks, or the ended session of lost ones, and releases all others.

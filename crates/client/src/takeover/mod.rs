@@ -7,18 +7,19 @@ pub(crate) mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use shinglefs_protocol::InodeId;
 use shinglefs_protocol::segment::Lifetime;
+use shinglefs_protocol::{Error, FileError, InodeId};
 use shinglefs_session::MAX_MUTATION_DELAY;
 use tokio::time::timeout;
 
 use crate::Access;
 use crate::locks::records::{InheritedLocks, RecordedLocks};
 use crate::takeover::description::FileDescription;
-use crate::write::records::{InheritedWrites, RecordedWrites};
+use crate::write::records::{InheritedWrites, create_loss_error};
 use crate::{Client, File};
 use records::{InheritedRecords, RecordStore};
 
@@ -28,6 +29,21 @@ impl File {
     /// Returns the latest data version that only this process's commits separate from `data_version`.
     pub fn skip_local_versions(&self, data_version: u64) -> u64 {
         self.inode.buffer.advance_version(data_version)
+    }
+
+    /// Records that the stores to `range` were in pages of a predecessor, which have no base.
+    pub fn record_lost_stores(&self, range: Range<u64>) {
+        self.record_loss(range, FileError::WriteConflict.into());
+    }
+
+    /// Records that a predecessor may have committed any part of an append.
+    pub fn record_lost_append(&self) {
+        self.record_loss(0..0, create_loss_error());
+    }
+
+    fn record_loss(&self, range: Range<u64>, error: Error) {
+        (self.buffer).observe_file_version(self.get_cached_attributes().data_version);
+        self.record_dropped_range(range, error);
     }
 
     pub fn describe_handle(&self) -> FileDescription {
@@ -72,7 +88,8 @@ impl Client {
         descriptions: &[FileDescription],
         directories: &[InodeId],
     ) -> io::Result<(Vec<File>, BTreeMap<InodeId, crate::OpenHandle>)> {
-        let mut writes = InheritedWrites::new(records.list_values::<RecordedWrites>()?);
+        let locks = InheritedLocks::new(records.list_values::<RecordedLocks>()?, descriptions);
+        let mut writes = InheritedWrites::new(records, locks.list_exclusive_file_ids())?;
         let mut inode_descriptions = BTreeMap::<_, Vec<_>>::new();
         for description in descriptions {
             let inode = description.attributes.inode;
@@ -93,8 +110,6 @@ impl Client {
         let inodes = BTreeSet::from_iter(files.iter().chain(directories).copied());
         let sessions = &self.state.sessions;
         let (handles, replacements) = sessions.replace_sessions(predecessor_ids, &inodes);
-        let recorded_locks = records.list_values::<RecordedLocks>()?;
-        let locks = InheritedLocks::new(recorded_locks, descriptions);
 
         let open_inode = |inode| async move { (inode, sessions.open_file(inode).await.ok()) };
         let pages = stream::iter(files).map(open_inode);

@@ -3,7 +3,9 @@
 //! Invariants:
 //! - The process can be killed between any two stores. A block is published by its last store, and a new
 //!   version of a record before the old one is freed. So a reader finds one whole version of each record.
-//! - A file is read only for its version while its writer lives.
+//! - A file is read only for its first unit while its writer lives.
+//! - A released kind keeps its form, because a rollback reads it. New facts get a new kind, which an earlier
+//!   release omits from its own file. So the absence of such a record means that the fact is unknown.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -18,12 +20,12 @@ use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shinglefs_protocol::codec;
+use shinglefs_protocol::{ClusterId, codec};
 
 /// Raise it for a change of a record that the previous release cannot read; see `docs/internals/format.md`.
 const FORMAT_VERSION: u64 = 1;
 const WORD_BYTES: usize = size_of::<u64>();
-/// A block has a power of two of these units. The file's first unit has its version.
+/// A block has a power of two of these units. The file's first unit has its version and its cluster.
 const UNIT_WORD_COUNT: usize = 8;
 /// A multiple of each page size.
 const GROWTH_BYTES: usize = 1 << 20;
@@ -46,6 +48,10 @@ pub enum RecordKind {
     DirectoryHandle = 7,
     LockHolder = 8,
     WritableFile = 9,
+    DropDetails = 10,
+    RequiredLocks = 11,
+    DroppedPages = 12,
+    LoopbackDirectory = 13,
     Ttl = 21,
     EarlyCreate = 20,
 }
@@ -89,6 +95,17 @@ struct Allocator {
 }
 
 impl Allocator {
+    /// Its blocks follow the present content of `file`.
+    fn new(file: &File, last_sequence: u64) -> io::Result<Self> {
+        Ok(Self {
+            file: file.try_clone()?,
+            file_bytes: file.metadata()?.len(),
+            unallocated_words: &[],
+            free_blocks: BTreeMap::new(),
+            last_sequence,
+        })
+    }
+
     fn allocate_block(&mut self, size_class: u8) -> io::Result<Block> {
         if let Some(block) = self.free_blocks.entry(size_class).or_default().pop() {
             return Ok(block);
@@ -131,16 +148,12 @@ pub struct RecordStore(Arc<OnceLock<Arc<Mutex<Allocator>>>>);
 
 impl RecordStore {
     /// Returns the file for [`InheritedRecords::read_file`]. Call it once, before the first record.
-    pub fn create_file(&self) -> io::Result<File> {
+    pub fn create_file(&self, cluster: ClusterId) -> io::Result<File> {
         let file = File::from(memfd_create("shinglefs-records", MemfdFlags::CLOEXEC)?);
-        let mut allocator = Allocator {
-            file: file.try_clone()?,
-            file_bytes: 0,
-            unallocated_words: &[],
-            free_blocks: BTreeMap::new(),
-            last_sequence: 0,
-        };
-        allocator.allocate_block(0)?[0].store(FORMAT_VERSION, Release);
+        let mut allocator = Allocator::new(&file, 0)?;
+        let first_unit = allocator.allocate_block(0)?;
+        first_unit[0].store(FORMAT_VERSION, Release);
+        first_unit[1].store(cluster.0, Release);
         assert!(
             self.0.set(Arc::new(allocator.into())).is_ok(),
             "a store has one file"
@@ -245,20 +258,33 @@ struct InheritedRecord {
     value: Vec<u8>,
 }
 
-/// What a predecessor has left, by record id.
-pub struct InheritedRecords(BTreeMap<u64, InheritedRecord>);
+/// What a predecessor has left.
+pub struct InheritedRecords {
+    /// By record id.
+    records: BTreeMap<u64, InheritedRecord>,
+    allocator: Mutex<Allocator>,
+}
+
+fn read_word(file: &File, index: usize) -> io::Result<u64> {
+    let mut bytes = [0; WORD_BYTES];
+    file.read_exact_at(&mut bytes, (index * WORD_BYTES) as u64)?;
+    Ok(u64::from_ne_bytes(bytes))
+}
 
 impl InheritedRecords {
     /// Fails if this binary cannot read `file`.
     pub fn check_version(file: &File) -> io::Result<()> {
-        let mut bytes = [0; WORD_BYTES];
-        file.read_exact_at(&mut bytes, 0)?;
-        match u64::from_ne_bytes(bytes) {
+        match read_word(file, 0)? {
             FORMAT_VERSION => Ok(()),
             version => Err(io::Error::other(format!(
                 "the mount's records have version {version}, and this binary reads version {FORMAT_VERSION}"
             ))),
         }
+    }
+
+    /// Returns `None` if the writer of `file` is a release that records no cluster.
+    pub fn read_cluster(file: &File) -> io::Result<Option<ClusterId>> {
+        Ok(Some(ClusterId(read_word(file, 1)?)).filter(|cluster| cluster.0 != 0))
     }
 
     pub fn read_file(file: &File) -> io::Result<Self> {
@@ -289,12 +315,27 @@ impl InheritedRecords {
                 records.insert(id, record);
             }
         }
-        Ok(Self(records))
+        let last_sequence = records.values().map(|record| record.sequence).max();
+        let allocator = Allocator::new(file, last_sequence.unwrap_or(0))?.into();
+        Ok(Self { records, allocator })
+    }
+
+    /// Adds a record to the predecessor's file, which the next worker reads if this one ends before it serves.
+    pub fn add_record<T: RecordValue>(&mut self, value: &T, counters: [u64; COUNTER_COUNT]) {
+        let block = write_block(&self.allocator, None, value, counters);
+        let sequence = block[SEQUENCE_INDEX].load(Relaxed);
+        let record = InheritedRecord {
+            kind: T::KIND as u8,
+            sequence,
+            counters,
+            value: codec::encode(value),
+        };
+        self.records.insert(sequence, record);
     }
 
     /// Returns the values of one kind and their counters, in the order of their creation.
     pub fn list_values<T: RecordValue>(&self) -> io::Result<Vec<(T, [u64; COUNTER_COUNT])>> {
-        let records = (self.0.values()).filter(|record| record.kind == T::KIND as u8);
+        let records = (self.records.values()).filter(|record| record.kind == T::KIND as u8);
         records
             .map(|record| {
                 let value = codec::decode(&record.value).map_err(io::Error::other)?;
@@ -319,7 +360,7 @@ mod tests {
 
     fn create_store() -> (RecordStore, File) {
         let store = RecordStore::default();
-        let file = store.create_file().unwrap();
+        let file = store.create_file(ClusterId(5)).unwrap();
         (store, file)
     }
 
@@ -368,6 +409,22 @@ mod tests {
             [0; 3],
         );
         assert_eq!(read_texts(&file), [(create_text(3), [0; 3])]);
+    }
+
+    #[test]
+    fn record_added_by_a_successor_reaches_the_next_reader() {
+        let (store, file) = create_store();
+        let _record = store.add_record(&create_text(1), [1; 3]);
+        for length_bytes in [2, 3] {
+            let mut records = InheritedRecords::read_file(&file).unwrap();
+            records.add_record(&create_text(length_bytes), [2; 3]);
+            assert_eq!(records.list_values().unwrap(), read_texts(&file));
+        }
+        let expected = [(1, [1; 3]), (2, [2; 3]), (3, [2; 3])];
+        assert_eq!(
+            read_texts(&file),
+            expected.map(|(length, counters)| (create_text(length), counters))
+        );
     }
 
     #[test]

@@ -5,12 +5,13 @@
 //!   has none, except that it cannot read the dropped ranges while such a handle is open for writing.
 //! - The file is incomplete, also without a handle, until the dropped bytes are replaced or removed.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rangemap::RangeSet;
 use shinglefs_protocol::{Error, FileError, Result};
 
-use super::records::RecordedDrops;
+use super::records::{DropDetails, RecordedDrops};
 
 /// A record for a successor has one range instead of more than these.
 const MAX_RECORDED_RANGE_COUNT: usize = 64;
@@ -43,6 +44,10 @@ pub(crate) struct DroppedWrites {
     report: ErrorReport,
     /// The file's known data version at the latest drop.
     drop_version: u64,
+    /// That of this mount's latest change, which a successor could not tell from another mount's.
+    local_version: u64,
+    /// The handles of the exclusive locks whose release must fail while the file is incomplete.
+    pub(super) lock_file_ids: BTreeSet<u64>,
 }
 
 impl DroppedWrites {
@@ -63,6 +68,14 @@ impl DroppedWrites {
     /// Call it before [`Self::add_ranges`].
     pub(super) fn add_appended_bytes(&mut self, length_bytes: u64) {
         self.appended_bytes = u64::from(self.has_appends) * self.appended_bytes + length_bytes;
+    }
+
+    /// Call it before [`Self::add_ranges`], with the exclusive locks on which those ranges depend.
+    pub(super) fn add_lock_file_ids(&mut self, file_ids: impl IntoIterator<Item = u64>) {
+        if !self.is_incomplete() {
+            self.lock_file_ids.clear();
+        }
+        self.lock_file_ids.extend(file_ids);
     }
 
     /// An empty range stands for an append.
@@ -86,7 +99,7 @@ impl DroppedWrites {
     }
 
     /// Returns `None` if no handle can have an error.
-    pub(super) fn describe_drops(&self) -> Option<RecordedDrops> {
+    pub(super) fn describe_drops(&self) -> Option<(RecordedDrops, DropDetails)> {
         let error = self.error.clone()?;
         let ranges = match self.ranges.first().zip(self.ranges.last()) {
             Some((first, last)) if self.ranges.len() > MAX_RECORDED_RANGE_COUNT => {
@@ -94,21 +107,31 @@ impl DroppedWrites {
             }
             _ => Vec::from_iter(self.ranges.iter().cloned()),
         };
-        Some(RecordedDrops {
+        let drops = RecordedDrops {
             drop_count: self.drop_count,
             error,
             ranges,
             appended_bytes: self.has_appends.then_some(self.appended_bytes),
             is_reported: self.report == ErrorReport::Explicit,
-        })
+        };
+        let details = DropDetails {
+            data_version: Some(self.drop_version.max(self.local_version)),
+            lock_file_ids: self.lock_file_ids.clone(),
+        };
+        Some((drops, details))
     }
 
-    /// Adds those of a predecessor as one drop.
-    pub(super) fn restore_drops(&mut self, drops: RecordedDrops, data_version: u64) {
+    /// Adds those of a predecessor as one drop. If its version is unknown, it has the file's `data_version`.
+    pub(super) fn restore_drops(
+        &mut self,
+        (drops, details): (RecordedDrops, DropDetails),
+        data_version: u64,
+    ) {
+        self.lock_file_ids = details.lock_file_ids;
         self.ranges.extend(drops.ranges);
         self.has_appends = drops.appended_bytes.is_some();
         self.appended_bytes = drops.appended_bytes.unwrap_or(0);
-        self.count_drop(drops.error, data_version);
+        self.count_drop(drops.error, details.data_version.unwrap_or(data_version));
         if drops.is_reported {
             self.report = ErrorReport::Explicit;
         }
@@ -136,6 +159,9 @@ impl DroppedWrites {
 
     /// Records that this mount's change has led to `data_version`.
     pub fn record_local_version(&mut self, data_version: u64) {
+        if self.is_incomplete() {
+            self.local_version = self.local_version.max(data_version);
+        }
         if self.drop_version + 1 == data_version {
             self.drop_version = data_version;
         }

@@ -82,7 +82,7 @@ async fn hold_lease(cache: Arc<PageCache>, lease: RecordLease) {
 }
 
 /// Returns the inode's lock, unless the mount is detached.
-async fn wait_for_call(cache: &Arc<PageCache>) -> Option<HeldInodeLock> {
+pub async fn wait_for_call(cache: &Arc<PageCache>) -> Option<HeldInodeLock> {
     loop {
         if let Some(file) = LoopbackFile::find(cache).await
             && let Some(lock) = file.lock_inode().await

@@ -11,7 +11,7 @@ use crate::cache::pages::round_to_pages;
 use crate::cache::stable_size::StableSize;
 use crate::context::callers::Caller;
 use crate::requests::expected::ExpectedRequests;
-use crate::takeover::file_record::{FileRecord, RecordedFile};
+use crate::takeover::file_record::{FileRecord, InheritedSizes, RecordedFile};
 
 /// An `ftruncate` can wait for the inode's lock after its query of the file's capabilities.
 const MAX_TRUNCATION_DELAY: Duration = Duration::from_secs(60);
@@ -160,6 +160,7 @@ impl CacheState {
 
     fn describe_file(&self, inode: InodeId) -> RecordedFile {
         let told_bytes = (self.get_size_bounds().0)
+            .max(self.get_inherited_sizes().stable_bytes)
             .max(self.written_size_bytes)
             .max(self.get_confirmed_size());
         let stable_bytes = told_bytes.min(self.stable_size.get_admitted_size());
@@ -183,40 +184,42 @@ impl CacheState {
     /// Call it after a change of `stable_size` from outside.
     pub fn update_record(&mut self) {
         let (min_bytes, max_bytes) = self.get_size_bounds();
-        if let Some(mut record) = self.record.take() {
-            let counters = [self.written_size_bytes, min_bytes, max_bytes];
-            record.set_values(self.describe_file(record.value.inode), counters);
-            self.record = Some(record);
+        let value = (self.record.as_ref()).map(|record| self.describe_file(record.value.inode));
+        if let Some((record, value)) = self.record.as_mut().zip(value) {
+            record.set_values(value, [self.written_size_bytes, min_bytes, max_bytes]);
         }
     }
 
-    /// Continues a predecessor's record, after [`Self::add_record`] and a report of the file's `size_bytes`.
-    pub fn adopt_record(&mut self, value: RecordedFile, counters: [u64; 3], size_bytes: u64) {
+    /// Continues a predecessor's record, after [`Self::add_handle`] and a report of the file's `size_bytes`.
+    pub fn adopt_record(
+        &mut self, store: &RecordStore, (value, counters): (RecordedFile, [u64; 3]),
+        size_bytes: u64,
+    ) {
         let [written_size_bytes, min_bytes, max_bytes] = counters;
-        if let Some(record) = &mut self.record {
-            record.inherited_bounds = Some((min_bytes.min(size_bytes), max_bytes));
-            (self.reported_sizes, self.written_size_bytes) =
-                (value.reported_sizes, written_size_bytes);
-            (self.suspected_offset, self.link_directory) =
-                (value.suspected_offset, value.link_directory);
-            (self.stable_size).admit_size(value.stable_size_bytes.min(size_bytes));
-            self.update_record();
-        }
+        // Release 7321e86e omits an inherited lower bound from its stable size.
+        let stable_bytes = (value.stable_size_bytes).max(min_bytes * u64::from(self.is_mappable()));
+        let record = (self.record).get_or_insert_with(|| Box::new(FileRecord::new(store, value)));
+        record.inherited_sizes = InheritedSizes {
+            min_bytes: min_bytes.min(size_bytes),
+            stable_bytes: stable_bytes.min(size_bytes),
+        };
+        self.stable_size.admit_size(stable_bytes.min(size_bytes));
+        // Each reply that raises this bound follows its record.
+        self.max_size_bytes = max_bytes.max(size_bytes);
+        (self.reported_sizes, self.written_size_bytes) = (value.reported_sizes, written_size_bytes);
+        (self.suspected_offset, self.link_directory) =
+            (value.suspected_offset, value.link_directory);
+        self.update_record();
     }
 
-    fn change_inherited_bounds(&mut self, change: impl FnOnce(&mut (u64, u64))) {
-        (self.record.as_mut()).and_then(|record| record.inherited_bounds.as_mut().map(change));
-        self.update_record();
+    fn get_inherited_sizes(&self) -> InheritedSizes {
+        (self.record.as_ref()).map_or_else(InheritedSizes::default, |record| record.inherited_sizes)
     }
 
     /// Returns a lower and an upper bound of the kernel's size, once it has applied all replies.
     pub fn get_size_bounds(&self) -> (u64, u64) {
-        let inherited = (self.record.as_ref()).and_then(|record| record.inherited_bounds);
-        let (min_bytes, max_bytes) = inherited.unwrap_or((0, u64::MAX));
-        (
-            self.padding_offset.max(min_bytes),
-            self.max_size_bytes.min(max_bytes),
-        )
+        let min_bytes = self.get_inherited_sizes().min_bytes;
+        (self.padding_offset.max(min_bytes), self.max_size_bytes)
     }
 
     pub fn get_link_directory(&self) -> Option<InodeId> {
@@ -342,7 +345,7 @@ impl CacheState {
         if let Some(lowering) = &mut self.lowering {
             lowering.max_size_bytes = lowering.max_size_bytes.max(size_bytes);
         }
-        self.change_inherited_bounds(|(_, max_bytes)| *max_bytes = size_bytes.max(*max_bytes));
+        self.update_record();
     }
 
     pub fn may_use_pages(&self) -> bool {
@@ -430,7 +433,12 @@ impl CacheState {
         self.padding_offset = self.padding_offset.min(size_bytes);
         self.min_size_bytes = self.min_size_bytes.min(size_bytes);
         self.min_append_offset = self.min_append_offset.min(size_bytes);
-        self.change_inherited_bounds(|(min_bytes, _)| *min_bytes = size_bytes.min(*min_bytes));
+        if let Some(record) = &mut self.record {
+            let sizes = &mut record.inherited_sizes;
+            sizes.min_bytes = sizes.min_bytes.min(size_bytes);
+            sizes.stable_bytes = sizes.stable_bytes.min(size_bytes);
+        }
+        self.update_record();
     }
 
     /// Records that the kernel drops the pages that start at or after `offset`.
@@ -569,12 +577,12 @@ impl CacheState {
 
     /// Returns the bytes that a write of `range` changes, or turns from padding into data.
     pub fn get_affected_range(&self, range: &Range<u64>) -> Range<u64> {
-        range.start.min(self.padding_offset)..range.end
+        range.start.min(self.get_size_bounds().0)..range.end
     }
 
     /// Returns the padding that a cached write at `offset` turns into data. The caller must drop its pages.
     pub fn take_exposed_padding(&mut self, offset: u64) -> Option<Range<u64>> {
-        let range = self.padding_offset..self.padding_end_offset.min(offset);
+        let range = self.get_size_bounds().0..self.padding_end_offset.min(offset);
         let pages = round_to_pages(&range)?;
         if pages.end >= self.padding_end_offset {
             self.padding_end_offset = 0;
@@ -688,6 +696,11 @@ pub fn create_unknown_state() -> CacheState {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use shinglefs_client::InheritedRecords;
+    use shinglefs_protocol::ClusterId;
+
     use super::*;
 
     const SIZE_BYTES: u64 = (1 << 20) + 100;
@@ -724,6 +737,92 @@ mod tests {
         assert!(state.has_padded_page());
         state.finish_invalidation(begin_recall(&state));
         assert!(!state.has_padded_page());
+    }
+
+    const INODE: InodeId = InodeId(7);
+
+    /// The state of a worker that has a mappable handle, and its records.
+    struct Worker(CacheState, std::fs::File);
+
+    impl Worker {
+        fn new(mut state: CacheState, inherited: Option<((RecordedFile, [u64; 3]), u64)>) -> Self {
+            let store = RecordStore::default();
+            let file = store.create_file(ClusterId(1)).unwrap();
+            state.add_handle(HandleMode {
+                is_cached: true,
+                is_mappable: true,
+            });
+            state.add_record(&store, INODE);
+            if let Some((record, size_bytes)) = inherited {
+                state.record_report(size_bytes, 1, Instant::now());
+                state.adopt_record(&store, record, size_bytes);
+            }
+            Self(state, file)
+        }
+
+        fn read_record(&self) -> (RecordedFile, [u64; 3]) {
+            let records = InheritedRecords::read_file(&self.1).unwrap();
+            records.list_values().unwrap().remove(0)
+        }
+
+        fn create_successor(record: (RecordedFile, [u64; 3]), size_bytes: u64) -> Self {
+            let mut state = create_unknown_state();
+            state.finish_invalidation(state.begin_invalidation(0..u64::MAX).unwrap());
+            Self::new(state, Some((record, size_bytes)))
+        }
+    }
+
+    #[test]
+    fn restored_state_gives_the_same_record() {
+        for seed in 0..200 {
+            let mut random = ChaCha8Rng::seed_from_u64(seed);
+            let (mut worker, mut size_bytes) =
+                (Worker::new(create_cached_file(), None), SIZE_BYTES);
+            for data_version in 6..40 {
+                let (state, now) = (&mut worker.0, Instant::now());
+                let offset = random.random_range(1..2 * SIZE_BYTES);
+                match random.random_range(0..8) {
+                    0 => {
+                        size_bytes = offset;
+                        state.record_truncation(size_bytes, data_version);
+                    }
+                    1 => {
+                        state.finish_cached_write(offset, offset > size_bytes && random.random());
+                        size_bytes = size_bytes.max(offset);
+                    }
+                    // Another mount changes the size.
+                    2 => {
+                        size_bytes = offset;
+                        state.record_report(size_bytes, data_version, now);
+                        state.stable_size.admit_size(size_bytes);
+                        state.finish_raise(size_bytes, data_version, now);
+                    }
+                    3 => drop(state.record_short_fill(size_bytes)),
+                    4 => state.set_suspected_offset(random.random_bool(0.5).then_some(offset)),
+                    _ => {
+                        let expected = worker.read_record();
+                        worker = Worker::create_successor(expected, size_bytes);
+                        assert_eq!(worker.read_record(), expected, "seed {seed}");
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn successor_takes_no_byte_below_the_size_for_padding() {
+        let mut record = Worker::new(create_cached_file(), None).read_record();
+        // The second worker of release 7321e86e records this.
+        record.0.stable_size_bytes = 0;
+        let Worker(mut state, _) = Worker::create_successor(record, SIZE_BYTES);
+        assert_eq!(state.stable_size.get_admitted_size(), SIZE_BYTES);
+        state.add_pages(SIZE_BYTES);
+        assert!(state.record_short_fill(SIZE_BYTES));
+        assert_eq!(state.take_exposed_padding(SIZE_BYTES), None);
+        assert_eq!(
+            state.take_exposed_padding(SIZE_BYTES + 1),
+            Some(SIZE_BYTES..SIZE_BYTES + 1)
+        );
     }
 
     #[test]

@@ -202,6 +202,15 @@ impl WholeAppends {
         *self.0.lock() = None;
     }
 
+    /// Does the same if the thread of the latest append `has_ended_call`, and returns whether it has.
+    pub fn end_call_if(&self, has_ended_call: impl FnOnce(Caller) -> bool) -> bool {
+        (self
+            .0
+            .lock()
+            .take_if(|remainder| has_ended_call(remainder.caller)))
+        .is_some()
+    }
+
     /// Returns the bytes to buffer for a request with `data`. Keep the permit until they are buffered.
     ///
     /// The inode's lock keeps other writes from coming between the requests of a call. So any other

@@ -147,7 +147,7 @@ impl LinkCounts {
             for inode in [root, inode] {
                 let _ = self.client.get_attributes(inode).await;
             }
-            evicted_count += u32::from(!self.calls.nodes.has_loopback_directory());
+            evicted_count += u32::from(!self.calls.kernel.loopback.has_directory());
             if evicted_count == MAX_EVICTED_POLL_COUNT {
                 return;
             }

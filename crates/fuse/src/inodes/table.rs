@@ -4,8 +4,6 @@ use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use fuser::INodeNo;
@@ -92,8 +90,6 @@ pub struct InodeTable {
     pub directories: RwLock<DirectoryNodes>,
     /// By node id. It has no aliases of files.
     inodes: Mutex<FxHashMap<InodeId, Node>>,
-    /// The lookup count of [`DIRECTORY_NODE`].
-    loopback_lookup_count: AtomicU64,
     limit: Mutex<NodeLimit>,
     pub client: Client,
     kernel: Arc<Kernel>,
@@ -109,7 +105,6 @@ impl InodeTable {
                 client.records().clone(),
             )),
             inodes: Mutex::default(),
-            loopback_lookup_count: AtomicU64::new(0),
             limit: limit.into(),
             client,
             kernel,
@@ -257,7 +252,7 @@ impl InodeTable {
     /// Counts a further reference to `node`. Returns `false` unless the kernel holds it.
     pub fn count_lookup(&self, node: INodeNo) -> bool {
         if node == DIRECTORY_NODE {
-            self.loopback_lookup_count.fetch_add(1, Relaxed);
+            self.kernel.loopback.change_lookup_count(1);
         }
         let mut directories = self.directories.write();
         directories.count_lookup(node);
@@ -267,16 +262,9 @@ impl InodeTable {
         .is_some()
     }
 
-    /// Whether the kernel holds [`DIRECTORY_NODE`], so that a loopback call needs no lock of the root.
-    pub fn has_loopback_directory(&self) -> bool {
-        self.loopback_lookup_count.load(Relaxed) > 0
-    }
-
     pub fn forget_lookups(&self, node: INodeNo, lookup_count: u64) {
         if node == DIRECTORY_NODE {
-            // The count includes the lookups of a predecessor.
-            let subtract = |count: u64| Some(count.saturating_sub(lookup_count));
-            let _ = (self.loopback_lookup_count).fetch_update(Relaxed, Relaxed, subtract);
+            (self.kernel.loopback).change_lookup_count(-(lookup_count as i64));
         }
         let mut directories = self.directories.write();
         directories.forget_lookups(node, lookup_count);

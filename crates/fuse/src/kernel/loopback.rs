@@ -16,9 +16,11 @@ use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, INodeNo, ReplyAttr, ReplyEmpty, ReplyEntry,
     ReplyOpen, Request,
 };
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
+use serde::{Deserialize, Serialize};
+use shinglefs_client::{Record, RecordKind, RecordStore, RecordValue};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -33,9 +35,19 @@ pub const WRITE_BACK_NODE: INodeNo = INodeNo((1 << 52) - 1);
 const WRITE_BACK_NAME: &str = "write-back";
 const DIRECTORY_TTL: Duration = Duration::from_secs(u32::MAX as u64);
 
+/// The name of [`DIRECTORY_NODE`]. Its first counter is the lookup count.
+#[derive(Serialize, Deserialize)]
+pub struct RecordedDirectory(String);
+
+impl RecordValue for RecordedDirectory {
+    const KIND: RecordKind = RecordKind::LoopbackDirectory;
+}
+
 pub struct Loopback {
     pub mount_point: Arc<MountPoint>,
     directory_name: PathBuf,
+    lookup_count: Mutex<u64>,
+    record: Record,
     /// The calls in progress, by thread id.
     calls: RwLock<FxHashMap<u32, LoopbackCall>>,
 }
@@ -115,14 +127,36 @@ pub fn create_placeholder(ino: INodeNo, kind: FileType, perm: u16, size: u64) ->
 }
 
 impl Loopback {
-    pub fn new(mount_point: Arc<MountPoint>) -> Self {
-        // A random name hides no entry of the root.
-        let name = format!(".shinglefs-{:016x}", RandomState::new().hash_one(()));
+    /// It keeps an `inherited` name that the kernel has cached, because a lookup needs the root's lock.
+    pub fn new(
+        mount_point: Arc<MountPoint>, store: &RecordStore,
+        inherited: Option<(RecordedDirectory, [u64; 3])>,
+    ) -> Self {
+        let (name, counters) =
+            (inherited.filter(|(_, counters)| counters[0] > 0)).unwrap_or_else(|| {
+                // A random name hides no entry of the root.
+                let name = format!(".shinglefs-{:016x}", RandomState::new().hash_one(()));
+                (RecordedDirectory(name), [0; 3])
+            });
         Self {
             mount_point,
-            directory_name: name.into(),
+            record: store.add_record(&name, counters),
+            directory_name: name.0.into(),
+            lookup_count: counters[0].into(),
             calls: RwLock::default(),
         }
+    }
+
+    /// Whether the kernel holds [`DIRECTORY_NODE`], so that a call needs no lock of the root.
+    pub fn has_directory(&self) -> bool {
+        *self.lookup_count.lock() > 0
+    }
+
+    /// The kernel's count can include lookups of a predecessor that has not recorded them.
+    pub fn change_lookup_count(&self, difference: i64) {
+        let mut count = self.lookup_count.lock();
+        *count = count.saturating_add_signed(difference);
+        self.record.set_counter(0, *count);
     }
 
     /// The path is relative to the mount point.

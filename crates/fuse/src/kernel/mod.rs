@@ -5,3 +5,4 @@ pub(crate) mod entry_reply;
 pub(crate) mod loopback;
 pub(crate) mod node_calls;
 pub(crate) mod notify;
+pub(crate) mod queue;

@@ -15,6 +15,7 @@ use fuser::{
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
 
+use crate::kernel::queue::{QueueReader, QueueSettings, QueuedMessage};
 use crate::mount::abort::open_abort_file;
 use crate::mount::capabilities::{NEGOTIATED_PAGE_COUNT, REQUEST_PAGE_COUNT, request_capabilities};
 use crate::mount::point::read_device;
@@ -155,6 +156,13 @@ impl ConnectionInfo {
         InitFlags::from_bits_retain(self.kernel_flags).contains(InitFlags::FUSE_HAS_RESEND)
     }
 
+    pub(crate) fn get_queue_settings(&self) -> QueueSettings {
+        QueueSettings {
+            max_write_bytes: self.settings.max_write_bytes,
+            can_resend: self.can_resend_requests(),
+        }
+    }
+
     /// A write to the result fails all present and later requests.
     pub fn open_abort_file(&self) -> io::Result<File> {
         open_abort_file(self.device)
@@ -233,8 +241,19 @@ impl Connection {
     }
 
     /// Returns the unanswered requests of all devices to the queue. No worker may be running.
-    pub fn resend_requests(&self) -> io::Result<()> {
-        self.notifier.resend()
+    ///
+    /// Without commit f8fce75fedf7, Linux keeps the queued interrupt of a resent request, and reads freed memory
+    /// if its caller is killed. So this first reads the interrupts. Only another message shows their end; if
+    /// that is a request, this returns its id.
+    pub fn resend_requests(&self) -> io::Result<Option<u64>> {
+        let message = QueueReader::new(self.device.as_fd(), self.info.get_queue_settings())?
+            .read_message()?;
+        self.notifier.resend()?;
+        Ok(match message {
+            Some(QueuedMessage::Request(id, ..)) => Some(id.0),
+            // The successor then keeps those nodes, as after a kill of a worker that has read this message.
+            Some(QueuedMessage::Forget(_)) | None => None,
+        })
     }
 
     /// Whether the filesystem has been unmounted and closed, or aborted.

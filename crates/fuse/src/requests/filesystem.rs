@@ -746,8 +746,15 @@ impl Filesystem for FuseFilesystem {
             .gate
             .create_admission(request, RequestClass::Change);
         if admission.is_in_doubt {
-            open.record_failed_write(range.end);
-            return reply.error(Errno::EIO);
+            let (is_append, thread) = (
+                has_flag(flags, OFlags::APPEND),
+                Caller::from_request(request),
+            );
+            return poll_or_spawn(async move {
+                open.refuse_repeated_write(range, is_append, thread).await;
+                reply.error(Errno::EIO);
+                drop(admission);
+            });
         } else if !admission.is_admitted() && open.is_inside_append() {
             admission.force_admission();
         }
@@ -825,6 +832,9 @@ impl Filesystem for FuseFilesystem {
             return reply.ok();
         }
         let open = find_file!(self, handle, reply);
+        open.end_append(|thread| {
+            Some(thread) == Caller::from_request(request) || thread.has_exited()
+        });
         let call = Call::start(request, Operation::Close);
         dispatch!(
             (self, request, Commit, node, reply),
@@ -863,7 +873,9 @@ impl Filesystem for FuseFilesystem {
         &self, request: &Request, node: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty,
     ) {
         let open = find_file!(self, handle, reply);
+        // Its caller holds the inode's lock.
         open.cache.state.lock().unapplied_reply = None;
+        open.end_append(|_| true);
         let is_repeated = self.get_services().dispatcher.gate.may_be_repeated(request);
         let call = Call::start(request, Operation::Fsync);
         dispatch!(

@@ -17,6 +17,7 @@ use crate::cache::pages::{WHOLE_FILE, round_to_pages};
 use crate::convert::RequestResult;
 use crate::mount::services::Services;
 use crate::requests::open_file::OpenFile;
+use crate::takeover::appends::end_appends;
 use crate::takeover::gate::{RequestClass, RequestGate};
 
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
@@ -68,6 +69,7 @@ async fn run_steps(services: &Arc<Services>, step: &mut &'static str) -> io::Res
     let mut attempt_timeout = MIN_ATTEMPT_TIMEOUT;
     loop {
         let attempt = async {
+            end_appends(services).await;
             stop_changes(services).await;
             stop_stores(services).await
         };

@@ -7,7 +7,7 @@ use shinglefs_protocol::InodeId;
 
 /// Fields of [`crate::cache::state::CacheState`]. Its counters are those that change with each write: the
 /// written size, and the two bounds of the sizes.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecordedFile {
     pub inode: InodeId,
     pub reported_sizes: [u64; 4],
@@ -21,10 +21,17 @@ impl RecordValue for RecordedFile {
     const KIND: RecordKind = RecordKind::WritableFile;
 }
 
+/// What a predecessor would know now. A reply that its crash has lost may have been meant to set these sizes.
+#[derive(Clone, Copy, Default)]
+pub struct InheritedSizes {
+    /// No cached page has padding below it.
+    pub min_bytes: u64,
+    pub stable_bytes: u64,
+}
+
 pub struct FileRecord {
     pub value: RecordedFile,
-    /// The bounds of the sizes that a predecessor would have now. They say nothing of the pages.
-    pub inherited_bounds: Option<(u64, u64)>,
+    pub inherited_sizes: InheritedSizes,
     record: Record,
 }
 
@@ -32,7 +39,7 @@ impl FileRecord {
     pub fn new(store: &RecordStore, value: RecordedFile) -> Self {
         Self {
             value,
-            inherited_bounds: None,
+            inherited_sizes: InheritedSizes::default(),
             record: store.add_record(&value, [0; 3]),
         }
     }

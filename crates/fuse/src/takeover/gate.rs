@@ -2,12 +2,14 @@
 //!
 //! Invariant: a request has no effect before its admission, and counts as active until its reply.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 
 use fuser::{Request, RequestId};
+use parking_lot::Mutex;
 use shinglefs_protocol::InodeId;
 use tokio::sync::Notify;
 
@@ -35,6 +37,8 @@ pub enum RequestClass {
 pub struct RequestGate {
     /// Whether the predecessor may have begun a change that it has not answered.
     pub has_predecessor_crashed: AtomicBool,
+    /// The requests that have been read and resent since the predecessor's end.
+    unexecuted_ids: Mutex<BTreeSet<u64>>,
     closed_class_count: AtomicU8,
     /// The admissions that have begun and that have ended, by class.
     counts: [(AtomicU64, AtomicU64); 3],
@@ -46,7 +50,14 @@ pub struct RequestGate {
 impl RequestGate {
     /// Whether a predecessor may have executed `request` without a reply.
     pub fn may_be_repeated(&self, request: &Request) -> bool {
-        request.request_id().0 & RESENT_BIT != 0 && self.has_predecessor_crashed.load(SeqCst)
+        request.request_id().0 & RESENT_BIT != 0
+            && self.has_predecessor_crashed.load(SeqCst)
+            && !(self.unexecuted_ids.lock()).contains(&get_original_id(request).0)
+    }
+
+    /// Call it with the `id` of a request that is read only to be resent. It ignores one that was resent before.
+    pub fn add_unexecuted_request(&self, id: RequestId) {
+        (self.unexecuted_ids.lock()).extend((id.0 & RESENT_BIT == 0).then_some(id.0));
     }
 
     pub fn create_admission(self: &Arc<Self>, request: &Request, class: RequestClass) -> Admission {

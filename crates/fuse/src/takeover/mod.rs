@@ -2,11 +2,15 @@
 //!
 //! Invariants:
 //! - What the kernel can refer to is recorded before the reply that tells it.
-//! - Nothing is known of the pages that the kernel has from a predecessor.
+//! - What the records lack is unknown, and a restored state gives the same records again.
+//! - The pages that a mapping can use are dropped before the predecessor's leases end.
 
+mod appends;
+pub(crate) mod compatibility;
 pub(crate) mod drain;
 pub(crate) mod file_record;
 pub(crate) mod gate;
+mod inherited_pages;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,16 +19,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use fuser::{FileHandle, OpenFlags, RequestId};
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use shinglefs_client::{Access, FileDescription, InheritedRecords, RecordKind, RecordValue};
 
 use crate::cache::state::HandleMode;
 use crate::context::RequestContext;
+use crate::kernel::queue::QueueSettings;
 use crate::mount::services::Services;
 use crate::requests::directories::RecordedDirectoryHandle;
 use crate::requests::lock_holders::HolderIdentity;
 use crate::requests::open_file::OpenFile;
 use crate::takeover::file_record::RecordedFile;
+use crate::takeover::inherited_pages::{DroppedPages, drop_mappable_pages};
 
 /// Its value is the address of the mount's supervisor.
 pub const CONTROL_XATTR: &str = "system.shinglefs.supervisor";
@@ -41,6 +48,8 @@ pub struct Inheritance {
     pub mount_ids: Vec<u64>,
     /// Whether none of them has begun a change that is still unanswered.
     pub is_drained: bool,
+    /// A resent request that none of them has read.
+    pub unread_request_id: Option<u64>,
 }
 
 /// Its counters are whether the handle's next write would repeat bytes of an append, its known version, and
@@ -93,18 +102,6 @@ impl OpenFile {
         let known_version = self.known_version.load(Relaxed);
         self.raise_known_version(self.file.skip_local_versions(known_version));
     }
-
-    /// Call it when the remainder of an append has changed.
-    pub fn record_append_progress(&self) {
-        let has_remainder = self.whole_appends.has_buffered_remainder();
-        (self.record.lock().as_ref())
-            .inspect(|(_, record)| record.set_counter(0, has_remainder.into()));
-    }
-
-    /// Whether the next write may belong to a call that has begun.
-    pub fn is_inside_append(&self) -> bool {
-        self.whole_appends.has_buffered_remainder() || self.cache.open_record.is_open()
-    }
 }
 
 pub fn find_opened_handle(services: &Services, request_id: RequestId) -> Option<FileHandle> {
@@ -117,13 +114,28 @@ pub fn find_opened_handle(services: &Services, request_id: RequestId) -> Option<
 }
 
 /// Call it before the first request is read. It waits for the shards of the open files.
-pub async fn take_over(services: &Arc<Services>, inheritance: &Inheritance) -> io::Result<()> {
-    let records = &inheritance.records;
-    (services.dispatcher.gate.has_predecessor_crashed).store(!inheritance.is_drained, SeqCst);
+pub async fn take_over(
+    services: &Arc<Services>, queue: QueueSettings, mut inheritance: Inheritance,
+) -> io::Result<()> {
+    let (records, gate) = (&mut inheritance.records, &services.dispatcher.gate);
+    (gate.has_predecessor_crashed).store(!inheritance.is_drained, SeqCst);
+    if let Some(id) = inheritance.unread_request_id {
+        gate.add_unexecuted_request(RequestId(id));
+    }
     services.nodes.adopt_nodes(records)?;
     services.entries.ttls.adopt_records(records)?;
     services.early_creates.adopt_creations(records)?;
     let handles = records.list_values::<RecordedFileHandle>()?;
+    let mappable_files = (handles.iter().filter(|(handle, _)| handle.is_mappable))
+        .map(|(handle, _)| handle.file.attributes.inode);
+    drop_mappable_pages(
+        services,
+        queue,
+        records,
+        mappable_files,
+        inheritance.is_drained,
+    )
+    .await?;
     let descriptions = Vec::from_iter(handles.iter().map(|(handle, counters)| {
         let mut description = handle.file.clone();
         description.is_append_interrupted = counters[0] != 0;
@@ -153,12 +165,36 @@ pub async fn take_over(services: &Arc<Services>, inheritance: &Inheritance) -> i
     for (value, counters) in records.list_values::<RecordedFile>()? {
         let cache = services.nodes.find_cache(value.inode);
         if let Some((cache, size_bytes)) = cache.zip(sizes.get(&value.inode)) {
-            (cache.state.lock()).adopt_record(value, counters, *size_bytes);
+            (cache.state.lock()).adopt_record(
+                services.client.records(),
+                (value, counters),
+                *size_bytes,
+            );
         }
     }
     for (identity, _) in records.list_values::<HolderIdentity>()? {
         if let Some(open) = services.files.find_file(FileHandle(identity.handle)) {
             services.lock_holders.adopt_holder(&open, identity);
+        }
+    }
+    let mut dropped_ranges = BTreeMap::<_, RangeSet<u64>>::new();
+    for (DroppedPages(inode), [start, end, _]) in records.list_values()? {
+        dropped_ranges.entry(inode).or_default().insert(start..end);
+    }
+    let files = Vec::from_iter(services.files.files.read().values().cloned());
+    for open in files.iter().filter(|open| open.mode.is_mappable) {
+        if let Some(ranges) = dropped_ranges.remove(&open.cache.inode) {
+            let range = ranges
+                .first()
+                .zip(ranges.last())
+                .map(|(first, last)| first.start..last.end);
+            tracing::error!(inode = %open.cache.inode, ?range, "the previous worker has lost stores");
+            let _locks = services.create_fence(None).require_locks(open).await;
+            (ranges.into_iter()).for_each(|range| open.file.record_lost_stores(range));
+        }
+        // It needs no request now, and would later drop the new pages.
+        if !open.cache.state.lock().has_pages() {
+            revalidate_pages(open).await;
         }
     }
     Ok(())
@@ -216,23 +252,26 @@ fn adopt_file(
     }
 }
 
-/// Drops the pages that have no base, or may have bytes of an interrupted change. That needs requests.
+async fn revalidate_pages(open: &OpenFile) {
+    if let Err(error) = open.cache.revalidate_pages(&open.file).await {
+        tracing::warn!(
+            ?error,
+            "cannot drop the inherited pages of {}",
+            open.cache.inode
+        );
+    }
+}
+
+/// Drops the remaining pages that have no base, or may have bytes of an interrupted change. That needs requests.
 pub fn drop_inherited_pages(services: &Arc<Services>) {
     let files = services.files.files.read();
-    for open in files
-        .values()
-        .filter(|open| open.file.access() == Access::ReadWrite)
-    {
+    for open in files.values().filter(|open| {
+        open.file.access() == Access::ReadWrite && open.cache.state.lock().has_pages()
+    }) {
         let open = open.clone();
         tokio::spawn(async move {
             let _permit = open.cache.kernel.write_back_permits.acquire().await;
-            if let Err(error) = open.cache.revalidate_pages(&open.file).await {
-                tracing::warn!(
-                    ?error,
-                    "cannot drop the inherited pages of {}",
-                    open.cache.inode
-                );
-            }
+            revalidate_pages(&open).await;
         });
     }
 }

@@ -40,6 +40,9 @@ pub enum WorkerCommand {
         /// Whether the supervisor refuses each peer that could not unmount the mount.
         #[serde(default)]
         is_control_guarded: bool,
+        /// A resent request that no worker has read.
+        #[serde(default)]
+        unread_request_id: Option<u64>,
     },
     Drain,
     /// Unmount, commit and exit.

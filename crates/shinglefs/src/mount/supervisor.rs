@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
@@ -52,6 +53,7 @@ struct Supervisor {
     records: Option<File>,
     predecessor_ids: Vec<u64>,
     is_predecessor_drained: bool,
+    unread_request_id: Option<u64>,
     crash_count: u32,
 }
 
@@ -143,6 +145,7 @@ impl Supervisor {
                 records: None,
                 predecessor_ids: Vec::new(),
                 is_predecessor_drained: true,
+                unread_request_id: None,
                 crash_count: 0,
             };
             if let Err(error) = supervisor.start_serving().await {
@@ -209,7 +212,8 @@ impl Supervisor {
         if may_resend && self.connection.info.can_resend_requests() {
             let result = self.connection.resend_requests();
             self.worker.device = None;
-            return result.context("cannot resend the requests of a worker");
+            self.unread_request_id = result.context("cannot resend the requests of a worker")?;
+            return Ok(());
         }
         self.worker.device = None;
         let exit = timeout(HUNG_WORKER_TIMEOUT, self.worker.wait_for_exit()).await;
@@ -225,6 +229,7 @@ impl Supervisor {
             is_predecessor_drained: self.is_predecessor_drained,
             control_address: self.listener.address.clone(),
             is_control_guarded: true,
+            unread_request_id: self.unread_request_id.take(),
         };
         self.predecessor_ids.insert(0, self.worker.mount_id);
         self.predecessor_ids.truncate(MAX_PREDECESSOR_COUNT);
@@ -279,6 +284,11 @@ impl Supervisor {
             }
             tracing::error!("cannot replace the worker: {error:#}");
             self.worker.send_signal(Signal::KILL);
+            // It may have read requests to drop the mapped pages.
+            if self.worker.device.is_some() && self.connection.info.can_resend_requests() {
+                self.worker.wait_for_end().await;
+                self.recover_requests(true).await?;
+            }
             sleep((RETRY_DELAY * failure_count).max(MIN_RETRY_DELAY)).await;
         }
         Ok(())
@@ -311,7 +321,13 @@ impl Supervisor {
             self.connection.info.can_resend_requests(),
             "an upgrade in place needs Linux 6.9; unmount and mount again"
         );
-        let mut successor = WorkerProcess::spawn(Arc::new(take_descriptor(&mut files)?.into()))?;
+        let executable = take_descriptor(&mut files)?;
+        let path = format!("/proc/self/fd/{}", executable.as_raw_fd());
+        ensure!(
+            read_device(path.as_ref())? != self.connection.info.device,
+            "a worker cannot run from its own mount; copy the binary to a local filesystem"
+        );
+        let mut successor = WorkerProcess::spawn(Arc::new(executable.into()))?;
         let command = self.create_preparation(false);
         let mut result = tokio::select! {
             result = successor.prepare(&command, self.records.as_ref()) => {

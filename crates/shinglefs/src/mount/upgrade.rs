@@ -1,21 +1,42 @@
 //! `upgrade mount`: asks the supervisor of a mount to replace its worker by this binary.
 
+use std::fs::File;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow};
 use nix::sys::socket::MsgFlags;
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fstatfs, memfd_create};
 use shinglefs_fuse::read_control_address;
 
 use super::messages::{Channel, ControlRequest, UpgradeReply};
 use super::supervisor::open_own_executable;
+use crate::mount_point::FUSE_SUPER_MAGIC;
+
+/// Returns a copy in memory of an executable on FUSE, whose pages the worker itself might have to serve.
+fn open_worker_executable() -> Result<File> {
+    let executable = open_own_executable()?;
+    if fstatfs(&executable)?.f_type != FUSE_SUPER_MAGIC {
+        return Ok(executable);
+    }
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING | MemfdFlags::EXEC;
+    let mut copy = File::from(memfd_create("shinglefs", flags)?);
+    std::io::copy(&mut File::open("/proc/self/exe")?, &mut copy)?;
+    fcntl_add_seals(
+        &copy,
+        SealFlags::WRITE | SealFlags::GROW | SealFlags::SHRINK,
+    )?;
+    Ok(copy)
+}
 
 fn request_upgrade(mount_point: &Path) -> Result<u32> {
+    let executable = open_worker_executable()
+        .context("cannot prepare this binary; run it from a local filesystem")?;
     let address = read_control_address(mount_point)
         .context("it is no running mount of a release with `upgrade mount`")?;
     let channel = Channel::connect(&address)
         .context("cannot reach its supervisor, which needs the same network namespace")?;
-    send_upgrade_request(&channel, open_own_executable()?.as_fd())
+    send_upgrade_request(&channel, executable.as_fd())
 }
 
 /// Returns the process id of the new worker.

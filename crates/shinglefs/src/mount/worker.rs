@@ -13,7 +13,8 @@ use futures::FutureExt;
 use futures::future::join_all;
 use shinglefs_client::{Client, InheritedRecords};
 use shinglefs_fuse::{
-    ConnectionInfo, Inheritance, Mount, MountOptions, MountRoot, PreparedMount, create_marker,
+    ConnectionInfo, Inheritance, Mount, MountOptions, MountRoot, PreparedMount, check_cluster,
+    check_mount_flags, create_marker,
 };
 use shinglefs_protocol::activity::MountIdentity;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -74,9 +75,16 @@ async fn prepare_worker(
     else {
         bail!("a new worker has received {command:?}");
     };
+    let (mut options, mut predecessor) = (create_options(config, arguments), None);
     if let Some(connection) = &connection {
         connection.check_compatibility()?;
-        InheritedRecords::check_version(&take_descriptor(&mut files)?.into())?;
+        let records = File::from(take_descriptor(&mut files)?);
+        InheritedRecords::check_version(&records)?;
+        // Without another worker, a refusal would end the mount.
+        if !is_replacement {
+            check_mount_flags(connection, &options)?;
+        }
+        predecessor = Some((connection, records));
     }
     let connect_timeout = if is_replacement {
         REPLACEMENT_TIMEOUT
@@ -84,8 +92,10 @@ async fn prepare_worker(
         arguments.timeout
     };
     let client = connect_client(config, connect_timeout).await?;
-    let mut options = create_options(config, arguments);
-    if connection.is_none() {
+    if let Some((connection, records)) = predecessor {
+        let cluster = client.cluster().get_map().parameters.cluster;
+        check_cluster(connection, &records, cluster, !is_replacement)?;
+    } else {
         let path = &arguments.flags.subdirectory;
         options.root = timeout(arguments.timeout.0, MountRoot::resolve_path(&client, path))
             .await
@@ -113,6 +123,7 @@ async fn start_worker(
         is_predecessor_drained,
         control_address,
         is_control_guarded,
+        unread_request_id,
     } = command
     else {
         bail!("a prepared worker has received {command:?}");
@@ -135,6 +146,7 @@ async fn start_worker(
             records: InheritedRecords::read_file(&records)?,
             mount_ids: predecessor_ids.clone(),
             is_drained: is_predecessor_drained,
+            unread_request_id,
         }),
         None => None,
     };

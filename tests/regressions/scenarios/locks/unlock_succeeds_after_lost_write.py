@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K610
 """An exclusive unlock commits its holder's writes to other files, and reports their failure.
 

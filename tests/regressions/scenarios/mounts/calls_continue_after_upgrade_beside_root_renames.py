@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K690
 """An upgrade must not stall the mount for seconds if a job renames open files in the mount's root.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K602
 """After one upgrade, a `pwrite` at the end of a mapped file must not be committed as zeros.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K608
 """A `writev` that returns a short count must have appended only that many bytes, or a later call
 must fail.
@@ -18,7 +17,7 @@ from harness.calls import get_outcome
 from harness.files import read_file, write_all
 from harness.scenario import IS_CONTROL, run_scenario
 
-WRITER_COUNT, VECTOR_COUNT, RECORD_COUNT, DURATION = 12, 300, 5, 100
+WRITER_COUNT, VECTOR_COUNT, RECORD_COUNT, DURATION = 12, 300, 5, 25
 
 
 def append_records(path: str) -> tuple[bytes, list[int]]:

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K617
 """With an `O_RDWR` descriptor, a mapping has another mount's write as soon as that returns.
 

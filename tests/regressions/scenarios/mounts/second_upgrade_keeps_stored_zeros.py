@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K611
 """Zeros that are stored to a mapping must be committed, however many upgrades the mapping has
 outlasted.

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K613
 """A store must commit if it follows a worker's death and a successful `msync` through the new
 worker.

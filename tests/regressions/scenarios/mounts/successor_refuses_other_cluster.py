@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K607
 """A new worker must not continue the descriptors of one cluster on another.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K699
 """A mount applies changed settings "when it is mounted again or upgraded", or the upgrade must
 fail.

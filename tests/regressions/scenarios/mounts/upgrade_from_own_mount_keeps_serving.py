@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K688
 """`upgrade mount` must succeed or leave the old worker, also if its binary is stored on that mount.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K697
 """Once another mount has rewritten a file with dropped writes, its directory can be renamed again.
 

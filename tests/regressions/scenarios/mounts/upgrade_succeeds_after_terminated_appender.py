@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K689
 """An appender that was terminated inside a `write` must not block upgrades, or count as a lost
 write.

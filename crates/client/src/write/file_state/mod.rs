@@ -531,6 +531,7 @@ impl FileState {
         self.close_tail();
         self.rewrite_sequence = self.first_sequence + self.chunks.len() as u64;
         let data_version = self.local_versions.advance_version(self.known_version);
+        self.record_dependent_drop();
         self.dropped_writes.add_ranges(ranges, error, data_version);
     }
 }

@@ -19,13 +19,14 @@ from harness.scenario import run_scenario
 WORKERS_PER_MOUNT = 2
 
 
-def parse_arguments(default_seed_count):
+def parse_arguments(default_seed_count, workloads=WORKLOADS):
     parser = argparse.ArgumentParser()
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=default_seed_count)
     parser.add_argument("--seconds", type=int, help="run for this time instead of --seed-count")
-    parser.add_argument("--workload", type=int, choices=range(len(WORKLOADS)))
+    parser.add_argument("--workload", type=int, choices=range(len(workloads)))
     parser.add_argument("--trace-lines", type=int, default=40, help="calls shown for a failure")
+    parser.set_defaults(workloads=workloads)
     return parser.parse_args()
 
 
@@ -64,14 +65,14 @@ def upgrade_mounts(cluster, random, stop_event):
         log(f"upgraded mount-{index} in {time.monotonic() - start_time:.2f} s")
 
 
-def run_seed(cluster, workers, seed, trace):
+def run_seed(cluster, workers, seed, trace, workload):
     random = Random(seed)
     write_file(f"{random.choice(cluster.mounts)}/{seed}", b"")
     for worker in workers:
         worker.trace = trace
         worker.run_call("select_path", f"{worker.mount_path}/{seed}")
     trace.clear()
-    model = WORKLOADS[seed % len(WORKLOADS)](random, workers)
+    model = workload(random, workers)
     for worker in workers:
         worker.run_call("sync")
     for worker in workers:
@@ -89,9 +90,9 @@ def run_seeds(cluster, arguments, disturb_cluster):
     stop_event, faults = threading.Event(), None
     if disturb_cluster:
         faults = start_thread(disturb_cluster, cluster, Random(arguments.first_seed), stop_event)
-    seeds = itertools.count(arguments.first_seed)
+    seeds, workloads = itertools.count(arguments.first_seed), arguments.workloads
     if arguments.workload is not None:
-        seeds = (seed for seed in seeds if seed % len(WORKLOADS) == arguments.workload)
+        seeds = (seed for seed in seeds if seed % len(workloads) == arguments.workload)
     if arguments.seconds:
         deadline = time.monotonic() + arguments.seconds
         seeds = itertools.takewhile(lambda _: time.monotonic() < deadline, seeds)
@@ -100,11 +101,12 @@ def run_seeds(cluster, arguments, disturb_cluster):
     seed_count = 0
     for seed in seeds:
         trace = collections.deque(maxlen=arguments.trace_lines)
+        workload = workloads[seed % len(workloads)]
         try:
-            run_seed(cluster, workers, seed, trace)
+            run_seed(cluster, workers, seed, trace, workload)
         except ViolationError as error:
             print(*trace.copy(), sep="\n")
-            return f"seed {seed} ({WORKLOADS[seed % len(WORKLOADS)].__name__}): {error}"
+            return f"seed {seed} ({workload.__name__}): {error}"
         seed_count += 1
     stop_event.set()
     if faults:
@@ -113,8 +115,8 @@ def run_seeds(cluster, arguments, disturb_cluster):
     cluster.check_admin("fsck")
 
 
-def run_byte_model(has_faults, default_seed_count, has_upgrades=False):
-    arguments = parse_arguments(default_seed_count)
+def run_byte_model(has_faults, default_seed_count, has_upgrades=False, workloads=WORKLOADS):
+    arguments = parse_arguments(default_seed_count, workloads)
     disturb_cluster = inject_faults if has_faults else upgrade_mounts if has_upgrades else None
     run_scenario(
         lambda cluster: run_seeds(cluster, arguments, disturb_cluster),

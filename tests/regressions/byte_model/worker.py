@@ -45,6 +45,12 @@ def check_result(result):
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
+def copy_content(source, destination):
+    offset = 0
+    while count := os.copy_file_range(source, destination, MAX_FILE_BYTES, offset, offset):
+        offset += count
+
+
 class OpenFile:
     """The descriptors and the mapping of a worker. Each is created at its first use."""
 
@@ -103,6 +109,29 @@ class OpenFile:
     def fallocate(self, mode, offset, length):
         descriptor, mode = self.get_descriptor("write_only"), FALLOCATE_MODES[mode]
         check_result(LIBC.fallocate(descriptor, mode, ctypes.c_long(offset), ctypes.c_long(length)))
+
+    def save_backup(self, index):
+        with open(f"{self.path}.{index}", "wb") as backup:
+            # A new descriptor has the current size.
+            self.reopen()
+            copy_content(self.get_descriptor("read_only"), backup.fileno())
+
+    def restore_backup(self, index, is_punched):
+        """Clone a backup into the file, after a hole or a truncation has removed its data."""
+        descriptor = self.get_descriptor("write_only")
+        with open(f"{self.path}.{index}", "rb") as backup:
+            if is_punched:
+                self.fallocate("punch", 0, MAX_FILE_BYTES)
+            os.ftruncate(descriptor, os.fstat(backup.fileno()).st_size if is_punched else 0)
+            copy_content(backup.fileno(), descriptor)
+
+    def set_old_time(self):
+        """Readers of a recently changed file bypass the page cache."""
+        os.utime(self.path, (0, 0))
+
+    def remove_backups(self, count):
+        for index in range(count):
+            os.unlink(f"{self.path}.{index}")
 
     def read(self, name, offset, length):
         if name == "mapping":

@@ -1,10 +1,13 @@
 //! Finds the part of a file that a change has left alone, so that its cached pages can stay.
 //!
-//! Stripe addresses are never reused. So a range without holes that has the same extents at two versions
-//! had the same bytes at all versions between them.
+//! A cached page can be of any version since its fingerprint. Equal extents show only that the first and the
+//! last of those versions have the same bytes, because a clone or a recovery brings old extents back. So a
+//! range is unchanged only if it has no hole, no later commit has mapped it, and no recovery lies between.
+//! The hash of the extents saves the query for that after a rewrite.
 
-use shinglefs_protocol::Result;
+use shinglefs_protocol::range_lease::{ListNewerRanges, NewerRange};
 use shinglefs_protocol::segment::hash_extents;
+use shinglefs_protocol::{RESTORED_SEQUENCE_SHIFT, Result};
 
 use super::extent_cache::Page;
 use crate::File;
@@ -36,6 +39,17 @@ fn calculate_fingerprint(first_page: &Page) -> Fingerprint {
     }
 }
 
+/// Returns the length of the prefix that the sorted `ranges` have mapped since `data_version`.
+fn count_unchanged_bytes(ranges: &[NewerRange], data_version: u64) -> u64 {
+    let mut unchanged_bytes = 0;
+    for newer in ranges {
+        if newer.range.start == unchanged_bytes && newer.data_version <= data_version {
+            unchanged_bytes = newer.range.end;
+        }
+    }
+    unchanged_bytes
+}
+
 impl File {
     /// Describes the newest version that this mount has received. It sends no request.
     pub fn get_fingerprint(&self) -> Fingerprint {
@@ -52,8 +66,39 @@ impl File {
     pub async fn compare_fingerprint(&self, old: Fingerprint) -> Result<(u64, Fingerprint)> {
         let page = self.inode.get_page(0).await?;
         let new = calculate_fingerprint(&page);
-        let is_unchanged = hash_prefix(&page, old.prefix_bytes) == old.prefix_hash;
-        let unchanged_bytes = if is_unchanged { old.prefix_bytes } else { 0 };
+        let may_span_recovery = old.data_version >> RESTORED_SEQUENCE_SHIFT
+            != new.data_version >> RESTORED_SEQUENCE_SHIFT;
+        if old.prefix_bytes == 0
+            || may_span_recovery
+            || hash_prefix(&page, old.prefix_bytes) != old.prefix_hash
+        {
+            return Ok((0, new));
+        }
+        // The file may have changed since `page`, so one reply must show both the holes and the versions.
+        let request = ListNewerRanges {
+            inode: self.inode.id,
+            data_version: 0,
+            offset: 0,
+        };
+        let reply = self.inode.client.cluster().call_shard(&request).await?;
+        let unchanged_bytes = count_unchanged_bytes(&reply.ranges, old.data_version);
         Ok((unchanged_bytes, new))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unchanged_prefix_ends_at_first_hole_or_later_commit() {
+        let ranges = [(0..10, 2), (10..20, 4), (20..30, 1), (31..40, 1)];
+        let ranges = ranges.map(|(range, data_version)| NewerRange {
+            range,
+            data_version,
+            is_single_write: true,
+        });
+        let actual = [1, 3, 4].map(|version| count_unchanged_bytes(&ranges, version));
+        assert_eq!(actual, [0, 10, 30]);
     }
 }

@@ -1,14 +1,11 @@
 //! What changes when a shard starts again from an earlier state.
 
+use shinglefs_protocol::RESTORED_SEQUENCE_SHIFT;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::maintenance::NamespaceRepair;
 
 use super::ShardState;
 use super::tables::intents::ReadScope;
-
-/// Sequence numbers continue at `term << RESTORED_SEQUENCE_SHIFT`. A term has 22 bits, and a mount
-/// uses bit 51 of an inode id.
-const RESTORED_SEQUENCE_SHIFT: u32 = 29;
 
 impl ShardState {
     /// Other shards and running mounts know the inode ids, session ids and data versions of the lost

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K600
 """An open after another mount's `cp BACKUP FILE` returns the restored bytes.
 

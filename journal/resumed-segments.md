@@ -30,6 +30,8 @@ The effect on the main job is not measured. On a host with a load of 70, a devel
 A segment that could not be resumed waited for its grants before it was sealed, and the drive's reconciliation waited 30 s for that. A commit could meanwhile refer to a stripe that the drive had lost
 (`late_commit_is_refused_if_a_drive_has_lost_its_stripe`). Such a segment is now sealed at once.
 
+One invalid block beyond the length was taken as proof that the old zone had no further ones. That was wrong ([K601](bugs/K601-resumed-segment-reuses-addresses.md)).
+
 ## Costs
 
 A restarted drive stays unverified, and the cluster `degraded`, until its open segments are resumed or sealed, for at most 30 s. After a failed append, a segment takes no stripe for 0.5 s.

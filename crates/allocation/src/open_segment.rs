@@ -73,6 +73,8 @@ pub(crate) struct OpenSegment {
     /// When a writer last had or could expect a grant.
     pub use_time: Instant,
     granted_block_count: u32,
+    /// Whether an earlier leader may have granted blocks beyond `granted_block_count`.
+    has_unknown_grants: bool,
     durable_block_count: u32,
     /// A drive has reported that it lacks a block before this one.
     gap_end_block: u32,
@@ -102,6 +104,7 @@ impl OpenSegment {
             are_grants_revoked: false,
             use_time: now,
             granted_block_count: 0,
+            has_unknown_grants: false,
             durable_block_count: 0,
             gap_end_block: 0,
             open_time: now,
@@ -118,6 +121,7 @@ impl OpenSegment {
     pub fn inherit(row: &Segment, now: Instant) -> Self {
         Self {
             phase: Phase::Unfenced(now),
+            has_unknown_grants: true,
             min_seal_time: now + INHERITED_GRANT_TIMEOUT,
             ..Self::new(row.layout.clone(), row.epoch, now)
         }
@@ -264,8 +268,13 @@ impl OpenSegment {
         let columns = Vec::from_iter(columns);
         let column_block_count = context.placer.map.parameters.column_block_count();
         let tail_block_count = column_block_count.saturating_sub(block_count);
+        // A closed zone may have held any granted block. Its drive cannot disprove that, because it may
+        // have old or corrupt contents, and a block's hash covers only its address (I6).
+        let may_reuse_address = (self.has_unknown_grants || self.granted_block_count > block_count)
+            && (columns.iter()).any(|&column| results[usize::from(column)].is_err());
         // A staging segment is converted soon, and an empty one is freed without a copy.
         let is_resumable = columns.len() <= PARITY_COLUMN_COUNT
+            && !may_reuse_address
             && stream != Stream::Staging
             && block_count > 0
             && tail_block_count >= column_block_count / MIN_RESUMED_TAIL_DIVISOR;
@@ -278,7 +287,7 @@ impl OpenSegment {
             self.phase = Phase::Unfenced(context.now + FENCE_RETRY_INTERVAL);
         } else if columns.is_empty() {
             (self.phase, self.gap_end_block) = (Phase::Writable, 0);
-            self.has_unverified_column = false;
+            (self.has_unverified_column, self.has_unknown_grants) = (false, false);
             (self.granted_block_count, self.durable_block_count) = (block_count, block_count);
         } else {
             self.phase = Phase::Resuming;
@@ -379,5 +388,117 @@ impl OpenSegment {
             MAX_AGE
         };
         now >= self.open_time + max_age || self.is_idle(now) && (is_unused || has_timed_out)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use shinglefs_placement::Placer;
+    use shinglefs_protocol::drive::ColumnLocation;
+    use shinglefs_protocol::segment::{Lifetime, SegmentState};
+    use shinglefs_protocol::{AllocationId, ClusterId, DriveId, Error, SegmentId, ZoneId};
+
+    use super::*;
+
+    const COLUMN_COUNT: usize = 4;
+
+    fn create_row() -> Segment {
+        let columns = (0..COLUMN_COUNT as u64).map(|drive| ColumnLocation {
+            drive: DriveId(drive),
+            zone: ZoneId(1),
+            allocation: AllocationId(1),
+        });
+        Segment {
+            layout: SegmentLayout {
+                id: SegmentId(1),
+                columns: columns.collect(),
+            },
+            stream: Stream::Bulk(Lifetime::Long),
+            state: SegmentState::Shared,
+            epoch: LeaseEpoch(0),
+            committed_block_count: 0,
+            live_bytes: 1,
+            damaged_columns: 0,
+            creation_time: Default::default(),
+            write_clock_bytes: 0,
+            loss: None,
+        }
+    }
+
+    /// Returns the number of stripes that were granted after the replacement of a closed zone.
+    fn run_random_faults(seed: u64) -> usize {
+        let (mut random, now, row) = (
+            ChaCha8Rng::seed_from_u64(seed),
+            Instant::now(),
+            create_row(),
+        );
+        let parameters = ClusterParameters {
+            cluster: ClusterId(1),
+            zone_size_bytes: 256 << 20,
+        };
+        let map = ClusterMap {
+            version: 1,
+            parameters,
+            ..ClusterMap::default()
+        };
+        let mut context = Context {
+            term: 1,
+            now,
+            placer: Placer::new(random.clone()),
+            tasks: Vec::new(),
+        };
+        (context.placer).set_inputs(Arc::new(map), Arc::default(), now);
+        let mut segment = OpenSegment::new(row.layout.clone(), row.epoch, now);
+        // A restart closes a zone, and its length is then unknown.
+        let mut lengths = [Some(0); COLUMN_COUNT];
+        let (mut written_block_count, mut is_resumed, mut resumed_stripe_count) = (0, false, 0);
+        for _ in 0..100 {
+            match (random.random_range(0..8), segment.phase) {
+                (0, _) => segment = OpenSegment::inherit(&row, now),
+                (1, _) => {
+                    lengths[random.random_range(0..COLUMN_COUNT)] = None;
+                    segment.require_fence(now);
+                }
+                (_, Phase::Writable) => {
+                    let address = segment.grant_stripe(1, &parameters, now).address;
+                    assert!(
+                        address.first_block >= written_block_count,
+                        "seed {seed}: {address:?} is below written_block_count={written_block_count}"
+                    );
+                    resumed_stripe_count += usize::from(is_resumed);
+                    let probability = if random.random() { 1.0 } else { 0.4 };
+                    for length in lengths.iter_mut().flatten() {
+                        if *length == address.first_block && random.random_bool(probability) {
+                            (*length, written_block_count) =
+                                (address.end_block(), address.end_block());
+                        }
+                    }
+                }
+                _ => {
+                    assert!(segment.start_fence(&context));
+                    let error = Error::NoEmptyZone { drive: DriveId(0) };
+                    let results = lengths.map(|length| length.ok_or(error.clone()));
+                    if let Some(task) = segment.finish_fence(row.stream, &results, &context) {
+                        is_resumed |= lengths.contains(&None);
+                        lengths = [Some(task.block_count); COLUMN_COUNT];
+                        segment.finish_resume(Some(task.layout), now);
+                    }
+                }
+            }
+            if segment.phase == Phase::Closed {
+                break;
+            }
+        }
+        resumed_stripe_count
+    }
+
+    #[test]
+    fn written_address_is_never_granted_again() {
+        let resumed_stripe_count: usize = (0..5000).map(run_random_faults).sum();
+        assert!(resumed_stripe_count > 100, "{resumed_stripe_count}");
     }
 }

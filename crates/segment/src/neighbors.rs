@@ -3,6 +3,7 @@
 //! Invariants:
 //! - A window is unverified, and may include unwritten blocks. A read takes only blocks that pass their
 //!   hash (I9), and otherwise goes the ordinary way, as it also does beside a window that is late.
+//! - A window belongs to one allocation of a zone, in which no block is written twice.
 //! - Windows cost no more drive time than their hits save, plus an advance and a tenth of the other reads.
 
 use std::collections::VecDeque;
@@ -12,9 +13,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_erasure::{BlockAddress, check_block_versions, convert_to_payload};
-use shinglefs_protocol::drive::{IoClass, ReadBlocks};
+use shinglefs_protocol::drive::{ColumnLocation, IoClass, ReadBlocks};
 use shinglefs_protocol::segment::{Extent, SegmentLayout};
-use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, Result, SegmentId};
+use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, BLOCK_SIZE_BYTES, Result};
 use shinglefs_rpc::inherit_requester;
 use tokio::sync::SetOnce;
 use tokio::time::sleep;
@@ -38,8 +39,7 @@ const HEDGE_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq)]
 struct WindowKey {
-    segment: SegmentId,
-    column: u8,
+    location: ColumnLocation,
     index: u32,
 }
 
@@ -67,8 +67,7 @@ impl Policy {
     /// Returns whether to fetch the window: if a recent miss was within a cell of it.
     fn record_miss(&mut self, key: WindowKey) -> bool {
         let has_neighbor = self.misses.iter().any(|miss| {
-            (miss.segment, miss.column) == (key.segment, key.column)
-                && miss.index.abs_diff(key.index) <= WINDOWS_PER_CELL
+            miss.location == key.location && miss.index.abs_diff(key.index) <= WINDOWS_PER_CELL
         });
         self.misses.truncate(MISS_HISTORY_LENGTH - 1);
         self.misses.push_front(key);
@@ -182,12 +181,11 @@ impl NeighborReader {
         block: BlockAddress,
         layout: &SegmentLayout,
     ) -> Option<(Window, bool)> {
+        let location = layout.columns[usize::from(block.column)];
         let key = WindowKey {
-            segment: block.segment,
-            column: block.column,
+            location,
             index: block.block / self.window_block_count,
         };
-        let location = layout.columns[usize::from(key.column)];
         let is_healthy = self.reader.drives.estimate_delay(location.drive) < Delay::Slow;
         let mut state = self.state.lock();
         if let Some(index) = state.windows.iter().position(|(other, _)| *other == key) {
@@ -217,7 +215,7 @@ impl NeighborReader {
             window.clone(),
         );
         tokio::spawn(inherit_requester(async move {
-            let _ = output.set(drives.read_blocks(&request, key.column).await.ok());
+            let _ = output.set(drives.read_blocks(&request, block.column).await.ok());
             let window = Arc::downgrade(&output);
             drop((drives, output));
             sleep(RETENTION).await;
@@ -229,12 +227,17 @@ impl NeighborReader {
 
 #[cfg(test)]
 mod tests {
+    use shinglefs_protocol::{AllocationId, DriveId, ZoneId};
+
     use super::*;
 
     fn count_fetches(policy: &mut Policy, indexes: impl Iterator<Item = u32>) -> usize {
         let keys = indexes.map(|index| WindowKey {
-            segment: SegmentId(1),
-            column: 0,
+            location: ColumnLocation {
+                drive: DriveId(1),
+                zone: ZoneId(1),
+                allocation: AllocationId(1),
+            },
             index,
         });
         keys.filter(|&key| policy.record_miss(key)).count()

@@ -4,8 +4,8 @@
 //!
 //! Invariants:
 //! - Every stripe that a writer may still commit lies below that length, so the new zone has it (I3).
-//! - The old zone has no block beyond that length. A reader with the old layout would otherwise take it for
-//!   the block of a later stripe, because a hash covers only the block's address (I9).
+//! - The old zone has never had a block beyond that length. The allocator proves that from a fence or from
+//!   its grants, and otherwise seals the segment (I6).
 //! - The old zone has its last committed block. Otherwise it is evidence of a drive with old contents,
 //!   which reconciliation must find.
 
@@ -102,10 +102,6 @@ impl SegmentResumer {
         destination: ColumnLocation,
     ) -> Result<()> {
         let (layout, block_count) = (&task.layout, task.block_count);
-        if self.has_valid_block(layout, column, block_count).await? {
-            let reason = format!("column {column} has more than {block_count} blocks");
-            return Err(create_refusal(reason));
-        }
         let request = RebuildColumn {
             layout: layout.clone(),
             column,

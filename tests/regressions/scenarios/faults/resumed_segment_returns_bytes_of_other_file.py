@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K601
 """A read returns the bytes of another file, without an error.
 

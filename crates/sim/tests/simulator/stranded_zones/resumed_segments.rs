@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use shinglefs_protocol::GroupId;
 use shinglefs_protocol::segment::{Segment, SegmentState, Stream};
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::files::{generate_content, write_file};
@@ -34,25 +35,48 @@ fn list_bulk_segments(cluster: &mut Cluster) -> Vec<Segment> {
     segments
 }
 
+fn get_shard_leader(cluster: &mut Cluster) -> usize {
+    let status = cluster.run_on_admin(async |auditor| auditor.get_status().await);
+    let shard = (status.groups.iter()).find(|report| report.group != GroupId::ClusterMap);
+    shard.unwrap().leader.unwrap().0 as usize
+}
+
 #[test]
 fn segment_takes_stripes_after_two_of_its_nodes_restart_during_a_write() {
+    check_restarts_during_write(false);
+}
+
+/// No other node knows its grants, whose stripes may have reached only the closed zones (K601).
+#[test]
+fn segment_is_sealed_after_its_leader_restarts_with_a_column() {
+    check_restarts_during_write(true);
+}
+
+fn check_restarts_during_write(is_leader_restarted: bool) {
     let faults = [Cluster::kill_process, Cluster::cut_power];
     for (seed, delay_ms) in (0..).zip([0, 3, 6, 9, 12, 200]) {
         let mut cluster = start_cluster(seed);
         write_files(&mut cluster, &list_lengths(0..2));
         // The reader then has the old layout.
         verify_files(&mut cluster, &list_lengths(0..2));
-        let (old, nodes) = (
+        let (old, mut nodes, leader) = (
             list_bulk_segments(&mut cluster),
             list_column_nodes(&mut cluster),
+            get_shard_leader(&mut cluster),
         );
+        nodes.retain(|&node| node != leader);
+        let first_node = if is_leader_restarted {
+            leader
+        } else {
+            nodes[0]
+        };
         let length_bytes = list_lengths(2..3)[0];
         let write = cluster.spawn_on_client(0, async move |client| {
             let content = generate_content(length_bytes as u64, length_bytes);
             write_file(&client, &get_path(length_bytes), &content).await
         });
         cluster.run_for(Duration::from_millis(delay_ms));
-        let nodes = [nodes[0], nodes[9]];
+        let nodes = [first_node, nodes[nodes.len() - 1]];
         (nodes.iter()).for_each(|&node| faults[seed as usize % 2](&mut cluster, node));
         cluster.run_for(Duration::from_secs(3));
         nodes.iter().for_each(|&node| cluster.start_node(node));
@@ -68,10 +92,14 @@ fn segment_takes_stripes_after_two_of_its_nodes_restart_during_a_write() {
         let is_full =
             segment.committed_block_count == cluster.get_parameters().column_block_count();
         // The first three files take 12 rows.
-        assert!(
-            is_full || segment.state == SegmentState::Shared && segment.committed_block_count > 12,
-            "seed {seed}: {segment:?}"
-        );
+        let is_expected = match is_leader_restarted {
+            true => segment.state == SegmentState::Sealed && segment.committed_block_count <= 12,
+            false => {
+                is_full
+                    || segment.state == SegmentState::Shared && segment.committed_block_count > 12
+            }
+        };
+        assert!(is_expected, "seed {seed}: {segment:?}");
         let report = cluster.run_on_admin(Auditor::check_filesystem);
         assert!(
             report.is_clean() && report.degraded_segment_count == 0,

@@ -67,14 +67,15 @@ impl Client {
             if mode == CopyMode::Write {
                 input.prefetch_small_file();
             }
-            Ok(input)
+            Ok((input.inode.handle.clone_for_own_use(), input))
         };
-        let (input, output, xattrs) = futures::try_join!(
+        let ((_input_handle, input), output, xattrs) = futures::try_join!(
             open_input,
             self.send_creation(creation, Access::ReadWrite, None),
             self.get_xattrs(source_inode)
         )?;
-        let inode = output.inode.id;
+        // A refusal by a quota waits for each unnamed file that is not in use, also the refusal of this copy.
+        let (inode, _output_handle) = (output.inode.id, output.inode.handle.clone_for_own_use());
         let copy = async {
             copy_content(&input, &output, &source, mode).await?;
             let mut actual = input.get_cached_attributes();

@@ -126,7 +126,12 @@ struct ClientState {
 
 impl Client {
     pub fn new(cluster: ClusterClient, config: ClientConfig) -> Self {
-        let sessions = Sessions::new(cluster.clone());
+        Self::with_sessions(Sessions::new(cluster), config)
+    }
+
+    /// `sessions` must be unused.
+    pub fn with_sessions(sessions: Sessions, config: ClientConfig) -> Self {
+        let cluster = sessions.cluster().clone();
         let reader = SegmentReader::new(cluster.clone());
         let writer = SegmentWriter::with_reader(&reader, sessions.clone());
         let cell_bytes = cluster.get_map().parameters.max_cell_payload_bytes();

@@ -206,6 +206,7 @@ impl MetadataService {
         self.add_route(router, SessionService::close_session);
         self.add_route(router, SessionService::renew_session);
         self.add_route(router, SessionService::list_holders);
+        self.add_change(router, Change::RetainRequests);
 
         self.add_route(router, LeasedReadService::look_up);
         self.add_route(router, LeasedReadService::get_attributes);

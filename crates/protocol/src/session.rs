@@ -3,6 +3,7 @@
 //! A session carries a writer's segment leases, locks and open handles, and the results of its
 //! recent mutations, so that a retried mutation takes effect at most once (I11).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -18,6 +19,8 @@ use crate::{InodeId, Request, Role, SessionId, ShardId, TrafficClass};
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The most mutations that one session may have above its `completed_below`.
 pub const MAX_PENDING_MUTATION_COUNT: u64 = 4096;
+/// The most that it may have below. A session has at most [`MAX_PENDING_MUTATION_COUNT`] of each method.
+pub const MAX_RETAINED_MUTATION_COUNT: usize = 32 * MAX_PENDING_MUTATION_COUNT as usize;
 
 /// The `mount_id` of a maintenance worker. It opens no file, so a new leader does not wait for it.
 pub const WORKER_MOUNT_ID: u64 = 0;
@@ -51,8 +54,8 @@ pub trait Mutation: Serialize + DeserializeOwned + Send + Sync + 'static {
 pub struct RequestId {
     pub session: SessionId,
     pub sequence: u64,
-    /// The client no longer waits for any lower sequence number. The shard drops those results,
-    /// and refuses those requests.
+    /// The client no longer waits for any lower sequence number, except those of its latest
+    /// [`RetainRequests`]. The shard drops those results, and refuses those requests.
     pub completed_below: u64,
 }
 
@@ -138,6 +141,16 @@ pub struct ReplacedSessions {
     pub locks: Vec<(InodeId, FileLock)>,
 }
 
+/// Replaces the session's requests that stay valid, and keep their results, after `completed_below` has passed
+/// them. So a mutation that waits for another mount does not stop the window. A refused request stays refused.
+/// It needs protocol version 10.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RetainRequests {
+    pub shard: ShardId,
+    /// In ascending order.
+    pub sequences: Vec<u64>,
+}
+
 /// Ends the session as its expiry would.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseSession {
@@ -148,7 +161,7 @@ pub struct CloseSession {
 /// Renews a session and updates the leader's set of its open inodes.
 ///
 /// The leader also keeps every inode that was opened with a `handle_sequence` above this
-/// request's. So there is no close request.
+/// request's, and not in `resolved_handles`. So there is no close request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeepAlive {
     pub shard: ShardId,
@@ -163,6 +176,10 @@ pub struct KeepAlive {
     pub asserted_term: u64,
     pub credits: CreditReport,
     pub lease_messages: Option<MessageBatch>,
+    /// The ascending handle sequences above `handle_sequence` that `open_inodes` covers too. So a pending
+    /// creation delays the report of no close. It needs protocol version 10.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resolved_handles: Option<Vec<Range<u64>>>,
 }
 
 /// The response to a [`KeepAlive`].
@@ -189,6 +206,10 @@ pub enum InodeList {
         opened: Vec<InodeId>,
         closed: Vec<InodeId>,
     },
+}
+
+define_mutations! {
+    406: RetainRequests => (), Client, |request| request.shard;
 }
 
 define_queries! {

@@ -1,6 +1,7 @@
 //! The set of inodes that this process has open on one shard.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -26,6 +27,26 @@ struct State {
     handle_counts: FxHashMap<InodeId, u32>,
     /// Sequence numbers of the pending handles.
     pending_sequences: BTreeSet<u64>,
+    /// The number of each inode's handles from [`OpenHandle::clone_for_own_use`].
+    own_use_counts: FxHashMap<InodeId, u32>,
+}
+
+/// The open inodes at one instant, and the handles for which that list is complete.
+#[derive(Debug, PartialEq)]
+pub(crate) struct HandleList {
+    pub inodes: FxHashSet<InodeId>,
+    /// It precedes the oldest pending handle.
+    pub sequence: u64,
+    /// The later handles that are not pending.
+    pub resolved_sequences: Vec<Range<u64>>,
+}
+
+/// Why a process has an inode open.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum HandleUse {
+    /// See [`OpenHandle::clone_for_own_use`].
+    Own,
+    Other,
 }
 
 /// Keeps an inode usable after it is unlinked, until this is dropped.
@@ -33,6 +54,7 @@ pub struct OpenHandle {
     set: Arc<HandleSet>,
     inode: InodeId,
     is_close_expedited: bool,
+    is_for_own_use: bool,
 }
 
 /// A request that may return a handle on an inode whose id is not known yet.
@@ -52,6 +74,7 @@ impl HandleSet {
                 set: self.clone(),
                 inode,
                 is_close_expedited: false,
+                is_for_own_use: false,
             },
             state.last_sequence,
         )
@@ -86,14 +109,25 @@ impl HandleSet {
         result.expect("self holds the sender");
     }
 
-    /// Returns the open inodes, and the sequence number up to which that list is complete.
-    pub(crate) fn list_inodes(&self) -> (FxHashSet<InodeId>, u64) {
+    pub(crate) fn list_inodes(&self) -> HandleList {
         let state = self.state.lock();
-        let sequence = state
-            .pending_sequences
-            .first()
-            .map_or(state.last_sequence, |oldest| oldest - 1);
-        (state.handle_counts.keys().copied().collect(), sequence)
+        let pending = state.pending_sequences.iter().copied();
+        let ends = pending.clone().skip(1).chain([state.last_sequence + 1]);
+        let gaps = pending.zip(ends).map(|(sequence, end)| sequence + 1..end);
+        HandleList {
+            inodes: state.handle_counts.keys().copied().collect(),
+            sequence: (state.pending_sequences.first())
+                .map_or(state.last_sequence, |oldest| oldest - 1),
+            resolved_sequences: gaps.filter(|gap| !gap.is_empty()).collect(),
+        }
+    }
+
+    pub(crate) fn find_use(&self, inode: InodeId) -> Option<HandleUse> {
+        let state = self.state.lock();
+        match state.own_use_counts.contains_key(&inode) {
+            true => Some(HandleUse::Own),
+            false => (state.handle_counts.contains_key(&inode)).then_some(HandleUse::Other),
+        }
     }
 }
 
@@ -119,6 +153,20 @@ impl Drop for PendingHandle {
 }
 
 impl OpenHandle {
+    /// While the result exists, the inode is in use by this process itself, without a program's descriptor.
+    pub fn clone_for_own_use(&self) -> Self {
+        let mut handle = self.clone();
+        *self
+            .set
+            .state
+            .lock()
+            .own_use_counts
+            .entry(self.inode)
+            .or_default() += 1;
+        handle.is_for_own_use = true;
+        handle
+    }
+
     /// Makes a keep-alive follow the drop of this handle without the usual delay.
     pub fn expedite_close(&mut self) {
         self.is_close_expedited = true;
@@ -131,16 +179,20 @@ impl Clone for OpenHandle {
     }
 }
 
+/// Returns whether that was the last handle of `inode`.
+fn decrement_count(counts: &mut FxHashMap<InodeId, u32>, inode: InodeId) -> bool {
+    let count = counts.get_mut(&inode).expect("the handle is counted");
+    *count -= 1;
+    *count == 0 && counts.remove(&inode).is_some()
+}
+
 impl Drop for OpenHandle {
     fn drop(&mut self) {
         let mut state = self.set.state.lock();
-        let handle_count = state
-            .handle_counts
-            .get_mut(&self.inode)
-            .expect("the handle is counted");
-        *handle_count -= 1;
-        if *handle_count == 0 {
-            state.handle_counts.remove(&self.inode);
+        if self.is_for_own_use {
+            decrement_count(&mut state.own_use_counts, self.inode);
+        }
+        if decrement_count(&mut state.handle_counts, self.inode) {
             state.close_count += 1;
             self.set.changed.notify_one();
         }
@@ -155,13 +207,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn list_is_complete_only_below_pending_handle() {
+    fn list_is_complete_except_for_pending_handles() {
         let set = Arc::new(HandleSet::default());
         let pending = set.reserve_handle();
         let (handle, _) = set.open(InodeId(7));
-        assert_eq!(set.list_inodes(), (FxHashSet::from_iter([InodeId(7)]), 0));
+        let (others, _) = ([set.reserve_handle(), set.reserve_handle()], handle.clone());
+        let create_list = |inode, sequence, resolved_sequences| HandleList {
+            inodes: FxHashSet::from_iter([InodeId(inode)]),
+            sequence,
+            resolved_sequences,
+        };
+        assert_eq!(set.list_inodes(), create_list(7, 0, vec![2..3, 5..6]));
         let _created = pending.into_open_handle(InodeId(8));
-        drop(handle);
-        assert_eq!(set.list_inodes(), (FxHashSet::from_iter([InodeId(8)]), 3));
+        drop((handle, others));
+        assert_eq!(set.list_inodes(), create_list(8, 6, Vec::new()));
     }
 }

@@ -31,7 +31,8 @@ use shinglefs_protocol::file::{
 };
 use shinglefs_protocol::lookups::Location;
 use shinglefs_protocol::session::{
-    CloseSession, Mutation, SESSION_TIMEOUT, SessionRequest, WORKER_MOUNT_ID,
+    CloseSession, MAX_PENDING_MUTATION_COUNT, Mutation, SESSION_TIMEOUT, SessionRequest,
+    WORKER_MOUNT_ID,
 };
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
 use shinglefs_routing::ClusterClient;
@@ -41,8 +42,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use change_clock::{ChangeClock, LogicalTime};
 pub use credits::{Charge, FileCredit};
-pub use handles::OpenHandle;
 use handles::PendingHandle;
+pub use handles::{HandleUse, OpenHandle};
 pub use lease_channel::{LeaseChannel, LeaseDelivery, LeaseEpoch};
 pub use leases::{FoundEntry, Leases};
 use shard_link::{Session, ShardLink};
@@ -70,6 +71,7 @@ pub struct Sessions(Arc<Inner>);
 struct Inner {
     cluster: ClusterClient,
     mount_id: u64,
+    window_size: u64,
     leases: Leases,
     lease_deliveries: Mutex<Option<mpsc::UnboundedReceiver<LeaseDelivery>>>,
     links: Mutex<BTreeMap<ShardId, Arc<ShardLink>>>,
@@ -84,25 +86,31 @@ fn allow_mutation() -> Poll<Result<()>> {
 
 impl Sessions {
     pub fn new(cluster: ClusterClient) -> Self {
+        Self::with_window_size(cluster, MAX_PENDING_MUTATION_COUNT)
+    }
+
+    /// A small `window_size` lets a test reach the limit of pending mutations.
+    pub fn with_window_size(cluster: ClusterClient, window_size: u64) -> Self {
         let mount_id = cluster
             .environment()
             .generate_u64()
             .max(WORKER_MOUNT_ID + 1);
-        Self::with_mount_id(cluster, mount_id)
+        Self::with_mount_id(cluster, mount_id, window_size)
     }
 
     /// For a process that never opens or creates a file.
     pub fn for_worker(cluster: ClusterClient) -> Self {
-        Self::with_mount_id(cluster, WORKER_MOUNT_ID)
+        Self::with_mount_id(cluster, WORKER_MOUNT_ID, MAX_PENDING_MUTATION_COUNT)
     }
 
-    fn with_mount_id(cluster: ClusterClient, mount_id: u64) -> Self {
+    fn with_mount_id(cluster: ClusterClient, mount_id: u64, window_size: u64) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
         Self(Arc::new(Inner {
             leases: Leases::new(cluster.clone(), mount_id, sender),
             lease_deliveries: Mutex::new((mount_id != WORKER_MOUNT_ID).then_some(receiver)),
             cluster,
             mount_id,
+            window_size,
             links: Mutex::default(),
             tasks: Mutex::default(),
             deadline_references: Arc::default(),
@@ -187,6 +195,11 @@ impl Sessions {
                 link.handles.changed.notify_one();
             }
         }
+    }
+
+    /// Returns `None` if this process has no handle of `inode`.
+    pub fn find_handle_use(&self, inode: InodeId) -> Option<HandleUse> {
+        self.get_link(inode.shard()).handles.find_use(inode)
     }
 
     /// Waits until the shards know of each earlier close, which may have freed quota.
@@ -393,7 +406,11 @@ impl Sessions {
     }
 
     fn create_link(&self, shard: ShardId) -> Arc<ShardLink> {
-        Arc::new(ShardLink::new(shard, self.leases().get_channel(shard)))
+        Arc::new(ShardLink::new(
+            shard,
+            self.0.window_size,
+            self.leases().get_channel(shard),
+        ))
     }
 
     fn start_link(&self, link: &Arc<ShardLink>, predecessors: Option<Predecessors>) {
@@ -426,7 +443,7 @@ impl Sessions {
         mutation: M,
         poll_condition: impl Fn() -> Poll<Result<()>>,
     ) -> Result<Result<M::Response>, M> {
-        let slot = session.window.acquire_slot().await;
+        let slot = session.window.acquire_slot(M::METHOD).await;
         let request = SessionRequest {
             id: slot.create_request_id(session.id),
             mutation,
@@ -465,8 +482,9 @@ impl Sessions {
         };
         let request = scopeguard::ScopeGuard::into_inner(request);
         if result.is_ok() {
-            (session.abandoned_guards.lock())
-                .retain(|sequence, _| *sequence >= request.id.completed_below);
+            (session.abandoned_guards.lock()).retain(|sequence, _| {
+                *sequence >= request.id.completed_below || session.window.may_be_retained(*sequence)
+            });
         }
         if matches!(result, Err(Error::QuotaUnconfirmed)) {
             drop(slot);

@@ -1,22 +1,25 @@
 //! Keeps one session with one shard open while it is in use.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
+use shinglefs_protocol::cluster::ClusterMap;
 use shinglefs_protocol::session::{
     CloseSession, InodeList, KeepAlive, OpenSession, Renewal, ReplaceSessions, ReplacedSessions,
-    TermTime,
+    RetainRequests, SessionRequest, TermTime,
 };
+use shinglefs_protocol::version::PROTOCOL_VERSION_10;
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId};
 use shinglefs_routing::ClusterClient;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::credits::CreditPool;
-use crate::handles::HandleSet;
+use crate::handles::{HandleList, HandleSet};
 use crate::lease_channel::LeaseChannel;
 use crate::leases::MutationGuard;
 use crate::takeover::Predecessors;
@@ -38,8 +41,13 @@ pub(crate) struct Session {
     renewal_time: Mutex<Instant>,
 }
 
+fn has_version_10(map: &ClusterMap) -> bool {
+    map.active_protocol_version >= PROTOCOL_VERSION_10
+}
+
 pub(crate) struct ShardLink {
     shard: ShardId,
+    window_size: u64,
     session: watch::Sender<Option<Arc<Session>>>,
     /// Outlives each session, so that a new session asserts the same handles.
     pub(crate) handles: Arc<HandleSet>,
@@ -53,9 +61,10 @@ pub(crate) struct ShardLink {
 }
 
 impl ShardLink {
-    pub(crate) fn new(shard: ShardId, lease_channel: Arc<LeaseChannel>) -> Self {
+    pub(crate) fn new(shard: ShardId, window_size: u64, lease_channel: Arc<LeaseChannel>) -> Self {
         Self {
             shard,
+            window_size,
             session: watch::Sender::new(None),
             handles: Arc::default(),
             credits: Arc::default(),
@@ -124,7 +133,7 @@ impl ShardLink {
             shard,
             mount_id,
             predecessor_ids: predecessors.mount_ids.clone(),
-            open_inodes: Vec::from_iter(self.handles.list_inodes().0),
+            open_inodes: Vec::from_iter(self.handles.list_inodes().inodes),
         };
         cluster.call_shard(&request).await
     }
@@ -152,7 +161,7 @@ impl ShardLink {
             let id = opened.session;
             let session = Arc::new(Session {
                 id,
-                window: Window::default(),
+                window: Window::new(self.window_size),
                 abandoned_guards: Mutex::default(),
                 renewal_time: Mutex::new(request_time),
             });
@@ -167,6 +176,7 @@ impl ShardLink {
             tokio::select! {
                 biased;
                 () = async { drop(receiver.wait_for(Option::is_none).await) } => {}
+                never = self.retain_requests(&cluster, &session) => match never {},
                 is_idle = self.renew_session(&cluster, &session) => if is_idle {
                     // Without a reply, the session expires.
                     let request = CloseSession { shard: self.shard, session: id };
@@ -182,6 +192,34 @@ impl ShardLink {
         }
     }
 
+    /// Moves the mutations that keep the window from advancing out of it.
+    async fn retain_requests(&self, cluster: &ClusterClient, session: &Session) -> Infallible {
+        let mut maps = cluster.watch_map();
+        let is_active = maps.wait_for(|map| has_version_10(map)).await.is_ok();
+        assert!(is_active, "the cluster client holds the sender of its maps");
+        loop {
+            let retention = session.window.wait_for_retention().await;
+            let request = SessionRequest {
+                id: retention.slot.create_request_id(session.id),
+                mutation: RetainRequests {
+                    shard: self.shard,
+                    sequences: Vec::from_iter(retention.sequences.iter().copied()),
+                },
+                deadline: None,
+            };
+            while let Err(error) = cluster.call_shard(&request).await {
+                match error {
+                    Error::SessionExpired { .. } => self.discard_session(session.id),
+                    _ => {
+                        tracing::warn!(shard = %self.shard, %error, "cannot retain the pending mutations")
+                    }
+                }
+                sleep(MIN_KEEP_ALIVE_INTERVAL).await;
+            }
+            retention.finish_retention();
+        }
+    }
+
     /// Returns `true` after it has discarded the idle session, and `false` if the session has expired.
     async fn renew_session(&self, cluster: &ClusterClient, session: &Arc<Session>) -> bool {
         let mut asserted_term = 0;
@@ -193,7 +231,11 @@ impl ShardLink {
         let mut sequence = 0;
         loop {
             let close_count = self.handles.get_close_count();
-            let (inodes, handle_sequence) = self.handles.list_inodes();
+            let HandleList {
+                inodes,
+                sequence: handle_sequence,
+                resolved_sequences,
+            } = self.handles.list_inodes();
             // Besides `self` and the caller, each mutation in progress refers to the session.
             if !inodes.is_empty() || Arc::strong_count(session) > 2 {
                 self.record_use();
@@ -221,6 +263,8 @@ impl ShardLink {
                 asserted_term,
                 lease_messages: self.lease_channel.list_messages(session.id),
                 credits: self.credits.prepare_report(),
+                resolved_handles: Some(resolved_sequences)
+                    .filter(|ranges| !ranges.is_empty() && has_version_10(&cluster.get_map())),
             };
             match cluster.call_shard(&request).await {
                 Ok(Renewal {

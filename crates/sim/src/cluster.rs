@@ -11,10 +11,12 @@ use shinglefs_cluster::{ClusterConfig, create_cluster};
 use shinglefs_environment::Environment;
 use shinglefs_node::{Node, NodeDrive, NodeOptions};
 use shinglefs_protocol::cluster::ClusterParameters;
+use shinglefs_protocol::session::MAX_PENDING_MUTATION_COUNT;
 use shinglefs_protocol::{Address, ClusterId, NodeId, Role};
 use shinglefs_replication::{MarkBuffer, ReplicaHost};
 use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::{Link, MemoryNetwork, RpcClient};
+use shinglefs_session::Sessions;
 use shinglefs_zone::{DeviceGeometry, Emulator, TimingModel};
 use tokio::task::JoinHandle;
 use tracing::Level;
@@ -62,6 +64,8 @@ pub struct ClusterOptions {
     /// Makes the last changes to the options of each node.
     pub adjust_node_options: fn(&mut NodeOptions),
     pub client: ClientConfig,
+    /// The limit of each client's pending mutations on a shard.
+    pub window_size: u64,
     pub log_level: Option<Level>,
 }
 
@@ -95,6 +99,7 @@ impl Default for ClusterOptions {
             scrub_period: None,
             adjust_node_options: |_| {},
             client: ClientConfig::default(),
+            window_size: MAX_PENDING_MUTATION_COUNT,
             log_level: None,
         }
     }
@@ -373,9 +378,11 @@ impl Cluster {
     {
         let (network, environment) = self.start_process(index);
         let (seeds, config) = (self.list_addresses(), self.options.client);
+        let window_size = self.options.window_size;
         self.spawn_task(index, async move {
             let cluster = ClusterClient::connect(RpcClient::new(network), seeds, environment).await;
-            run(Client::new(cluster, config)).await
+            let sessions = Sessions::with_window_size(cluster, window_size);
+            run(Client::with_sessions(sessions, config)).await
         })
     }
 

@@ -7,6 +7,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::InodeId;
+use shinglefs_protocol::session::MAX_PENDING_MUTATION_COUNT;
 use tracing::Level;
 
 use crate::Cluster;
@@ -16,6 +17,9 @@ use crate::kinds::WorkloadKind;
 use crate::profile::{FIRST_EXTENDED_SEED, Profile};
 use crate::workload::probe::MAX_STALL;
 use crate::workload::{Model, remove_tree};
+
+/// A cycle of waits through a session's window shows only once that is full.
+const WINDOW_SIZES: [u64; 3] = [2, 8, MAX_PENDING_MUTATION_COUNT];
 
 /// The result of a seed that passed.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +45,7 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
     let mut profile = Profile::generate(&mut generator);
     if seed >= FIRST_EXTENDED_SEED {
         profile.add_extensions(&mut generator);
+        profile.cluster.window_size = WINDOW_SIZES[seed as usize % WINDOW_SIZES.len()];
     }
     profile.cluster.log_level = log_level;
     let mut cluster = Cluster::start(seed, profile.cluster.clone());

@@ -5,6 +5,7 @@
 //! one command only, because an orphan that survives it may be linked, opened and unlinked again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
@@ -33,13 +34,24 @@ struct SessionHandles {
     keep_alive_sequence: u64,
     /// The handle sequence up to which that keep-alive is complete.
     handle_sequence: u64,
+    /// The further ones that it covers.
+    resolved_handles: Vec<Range<u64>>,
     /// The open inodes of that keep-alive.
     listed_inodes: FxHashSet<InodeId>,
-    /// The latest handle sequence of each inode whose open that keep-alive does not cover.
-    handles: FxHashMap<InodeId, u64>,
+    /// The handle sequences of each inode that the keep-alive does not cover.
+    handles: FxHashMap<InodeId, BTreeSet<u64>>,
 }
 
 impl SessionHandles {
+    fn is_reported(&self, sequence: u64) -> bool {
+        let ranges = &self.resolved_handles;
+        let index = ranges.partition_point(|range| range.end <= sequence);
+        sequence <= self.handle_sequence
+            || ranges
+                .get(index)
+                .is_some_and(|range| range.start <= sequence)
+    }
+
     fn count_references(&self, inode: &InodeId) -> u32 {
         u32::from(self.listed_inodes.contains(inode)) + u32::from(self.handles.contains_key(inode))
     }
@@ -94,7 +106,12 @@ impl HandleTable {
     /// Adds those handles of recorded creations that no keep-alive covers yet.
     pub fn add_recorded_handles(&mut self, handles: Vec<(SessionId, (u64, InodeId))>) {
         for (session, (sequence, inode)) in handles {
-            if sequence > self.sessions.entry(session).or_default().handle_sequence {
+            if !self
+                .sessions
+                .entry(session)
+                .or_default()
+                .is_reported(sequence)
+            {
                 self.add_handle(session, sequence, inode);
             }
         }
@@ -138,11 +155,11 @@ impl HandleTable {
     pub fn add_handle(&mut self, session: SessionId, sequence: u64, inode: InodeId) {
         self.first_open_deadlines.remove(&inode);
         let handles = &mut self.sessions.entry(session).or_default().handles;
-        let latest_sequence = handles.entry(inode).or_insert_with(|| {
+        let sequences = handles.entry(inode).or_insert_with(|| {
             *self.holder_counts.entry(inode).or_default() += 1;
-            sequence
+            BTreeSet::new()
         });
-        *latest_sequence = sequence.max(*latest_sequence);
+        sequences.insert(sequence);
     }
 
     pub fn renew_session(&mut self, request: &KeepAlive, term: u64) -> Result<()> {
@@ -180,13 +197,16 @@ impl HandleTable {
         session.keep_alive_sequence = request.sequence;
         session.handle_sequence = request.handle_sequence;
         session.is_unasserted &= request.asserted_term != term;
-        session.handles.retain(|inode, sequence| {
-            let is_newer = *sequence > request.handle_sequence;
-            if !is_newer {
+        session.resolved_handles = request.resolved_handles.clone().unwrap_or_default();
+        let mut handles = std::mem::take(&mut session.handles);
+        handles.retain(|inode, sequences| {
+            sequences.retain(|sequence| !session.is_reported(*sequence));
+            if sequences.is_empty() {
                 release_holder(&mut self.holder_counts, *inode);
             }
-            is_newer
+            !sequences.is_empty()
         });
+        session.handles = handles;
         Ok(())
     }
 
@@ -313,6 +333,7 @@ mod tests {
         let open_inodes = InodeList::Whole(inodes.to_vec());
         KeepAlive {
             lease_messages: None,
+            resolved_handles: None,
             credits: Default::default(),
             shard: ShardId::ROOT,
             session: SESSION,
@@ -403,6 +424,31 @@ mod tests {
             table.renew_session(&request, TERM).unwrap();
             table.add_recorded_handles(vec![(SESSION, (5, INODE))]);
             assert_eq!(is_deleted_after_grace_period(&mut table).await, is_deleted);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_pending_handles_of_a_keep_alive_keep_their_orphans() {
+        for (sequences, is_deleted) in [
+            ([4, 8], true),
+            ([5, 6], false),
+            ([7, 8], false),
+            ([8, 9], false),
+        ] {
+            let mut table = HandleTable::default();
+            for sequence in sequences {
+                table.add_handle(SESSION, sequence, INODE);
+            }
+            let request = KeepAlive {
+                resolved_handles: Some(vec![6..7, 8..9]),
+                ..create_keep_alive((1, 4), &[], TERM)
+            };
+            table.renew_session(&request, TERM).unwrap();
+            assert_eq!(
+                is_deleted_after_grace_period(&mut table).await,
+                is_deleted,
+                "{sequences:?}"
+            );
         }
     }
 

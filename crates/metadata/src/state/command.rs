@@ -11,7 +11,7 @@ use shinglefs_protocol::loss::{ColumnLoss, MarkExtentsLost, RecordLostBlocks};
 use shinglefs_protocol::maintenance::{NamespaceRepair, RelocateExtents, ReportDamagedColumn};
 use shinglefs_protocol::seal::ChangeSeals;
 use shinglefs_protocol::segment::{SegmentLayout, SegmentLease, Stream};
-use shinglefs_protocol::session::{RequestId, TermTime};
+use shinglefs_protocol::session::{RequestId, RetainRequests, TermTime};
 use shinglefs_protocol::trash::RestoreEntry;
 use shinglefs_protocol::{Error, InodeId, SegmentId, SessionId, ShardId, TreeId};
 
@@ -140,6 +140,7 @@ pub enum Change {
     Fail(Error),
     ChangeSeals(ChangeSeals),
     CloneRange(CloneRange),
+    RetainRequests(RetainRequests),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -176,6 +176,9 @@ impl ShardState {
             Change::ChangeSeals(request) => {
                 RequestResult::new(&self.inodes.change_seals(&self.intents, &request)?)
             }
+            Change::RetainRequests(request) => {
+                RequestResult::new(&self.sessions.retain_requests(session, request.sequences)?)
+            }
             Change::Fail(error) => return Err(error.into()),
         })
     }

@@ -46,5 +46,6 @@ mod step_crashes;
 mod stored_cluster;
 mod stranded_zones;
 mod trash;
+mod waits;
 mod write_budget;
 mod write_retries;

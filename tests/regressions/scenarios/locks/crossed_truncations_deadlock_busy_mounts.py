@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K680
 """Two busy mounts each truncate a file in which the other has buffered writes. Neither mount can
 change anything on that shard again, although the cluster is healthy and idle. No fault is injected.

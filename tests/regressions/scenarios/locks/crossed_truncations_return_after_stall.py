@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K680
 """Two busy mounts that truncate each other's file continue after a stall of the drives.
 

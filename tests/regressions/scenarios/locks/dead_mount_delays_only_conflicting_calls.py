@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K680
 """A truncation that waits for a dead mount delays no rename of another file.
 

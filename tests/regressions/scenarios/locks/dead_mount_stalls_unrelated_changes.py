@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K680
 """One call waits for the lease of a dead mount. After 4,096 further changes, every change of its
 mount on that shard waits too, including fsync and rename of unrelated files.

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K680
 """`tree seal` of a directory whose file is being written deadlocks its own mount, if that makes
 4,096 other changes on the shard meanwhile. No fault is injected.

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K663
 """Four threads of one mount open and close `tempfile.TemporaryFile`, which uses O_TMPFILE, in a
 tree whose inode quota has room for two more. Every call must succeed or give EDQUOT.

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K664
 """`tree copy` of small files into a full quota tree fails with EDQUOT and exits with 1.
 

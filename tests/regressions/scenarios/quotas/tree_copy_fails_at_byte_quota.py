@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K664
 """`tree copy` of small files fails with EDQUOT at a byte quota, and blocks no other writer.
 

@@ -114,6 +114,7 @@ impl KeyList<'_> {
             | Change::CreateSegment { .. }
             | Change::ResumeSegment(_)
             | Change::ReleaseSegment(_)
+            | Change::RetainRequests(_)
             | Change::Fail(_) => {}
         }
     }

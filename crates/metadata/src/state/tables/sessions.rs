@@ -1,9 +1,13 @@
 //! Sessions, and the recorded results that make each request take effect at most once (I11).
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use shinglefs_protocol::session::{MAX_PENDING_MUTATION_COUNT, RequestId};
+use shinglefs_protocol::session::{
+    MAX_PENDING_MUTATION_COUNT, MAX_RETAINED_MUTATION_COUNT, RequestId,
+};
 use shinglefs_protocol::{Error, InodeId, Result, SessionId, ShardId, codec};
 
 use super::row_sizes::{RESPONSE_BYTES, TABLE_ROW_BYTES};
@@ -15,6 +19,15 @@ const MAX_SESSION_COUNT: usize = 65_536;
 pub struct Session {
     mount_id: u64,
     completed_below: u64,
+    /// The ascending sequence numbers that stay valid below `completed_below`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    retained_sequences: Option<Vec<u64>>,
+}
+
+impl Session {
+    fn is_retained(&self, sequence: u64) -> bool {
+        (self.retained_sequences.as_ref()).is_some_and(|list| list.binary_search(&sequence).is_ok())
+    }
 }
 
 /// The recorded result of a session's request.
@@ -96,6 +109,7 @@ impl SessionTable {
             Session {
                 mount_id,
                 completed_below: 0,
+                retained_sequences: None,
             },
         );
         Ok(id)
@@ -108,7 +122,7 @@ impl SessionTable {
     pub fn remove_session(&mut self, session: SessionId) {
         self.sessions.remove(&session);
         self.idle_times.remove(&session);
-        self.drop_results(session, u64::MAX);
+        self.drop_results(session, 0..u64::MAX);
     }
 
     pub fn replace_idle_times(&mut self, times: Vec<(SessionId, u64)>) {
@@ -122,9 +136,27 @@ impl SessionTable {
     /// Records the result of the validated request `id`, and drops those that its session has received.
     pub fn record_result(&mut self, id: RequestId, result: RequestResult) {
         let session = (self.sessions.get_mut(&id.session)).expect("the session was validated");
+        let completed = session.completed_below..id.completed_below;
         session.completed_below = session.completed_below.max(id.completed_below);
-        self.drop_results(id.session, id.completed_below);
+        self.drop_results(id.session, completed);
         self.insert_result((id.session, id.sequence), result);
+    }
+
+    /// See [`shinglefs_protocol::session::RetainRequests`].
+    pub fn retain_requests(&mut self, id: SessionId, mut sequences: Vec<u64>) -> Result<()> {
+        if sequences.len() > MAX_RETAINED_MUTATION_COUNT || !sequences.is_sorted() {
+            let reason = format!(
+                "{} sequences are unsorted, or more than {MAX_RETAINED_MUTATION_COUNT}",
+                sequences.len()
+            );
+            return Err(Error::InvalidRequest { reason });
+        }
+        let session = (self.sessions.get_mut(&id)).expect("the session was validated");
+        let completed_below = session.completed_below;
+        sequences.retain(|&sequence| sequence >= completed_below || session.is_retained(sequence));
+        session.retained_sequences = (!sequences.is_empty()).then_some(sequences);
+        self.drop_results(id, 0..completed_below);
+        Ok(())
     }
 
     pub fn clear_results(&mut self) {
@@ -165,12 +197,17 @@ impl SessionTable {
             .ok_or(Error::SessionExpired { session })
     }
 
-    fn drop_results(&mut self, session: SessionId, end_sequence: u64) {
-        while let Some((&key, result)) = self.results.get_next(&(session, 0))
-            && key < (session, end_sequence)
+    /// Drops the results of `sequences` that are not retained.
+    fn drop_results(&mut self, id: SessionId, mut sequences: Range<u64>) {
+        let session = self.sessions.get(&id);
+        while let Some((&key, result)) = self.results.get_next(&(id, sequences.start))
+            && key < (id, sequences.end)
         {
-            self.response_bytes -= result.estimate_heap_bytes();
-            self.results.remove(&key);
+            sequences.start = key.1 + 1;
+            if !session.is_some_and(|session| session.is_retained(key.1)) {
+                self.response_bytes -= result.estimate_heap_bytes();
+                self.results.remove(&key);
+            }
         }
     }
 
@@ -181,12 +218,12 @@ impl SessionTable {
 
     /// Returns the recorded result of `id`, or `None` if the request may still be executed.
     pub fn find_result(&self, id: RequestId) -> Result<Option<RequestResult>> {
-        let completed_below = self
-            .get_session(id.session)?
-            .completed_below
-            .max(id.completed_below);
+        let session = self.get_session(id.session)?;
+        let completed_below = session.completed_below.max(id.completed_below);
         let end_sequence = completed_below.saturating_add(MAX_PENDING_MUTATION_COUNT + 1);
-        if !(completed_below..end_sequence).contains(&id.sequence) {
+        if !(completed_below..end_sequence).contains(&id.sequence)
+            && !session.is_retained(id.sequence)
+        {
             let reason = format!(
                 "request {} of {} is outside the window {completed_below}..{end_sequence}",
                 id.sequence, id.session

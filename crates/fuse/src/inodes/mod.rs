@@ -1,6 +1,7 @@
 //! The inodes and directory entries that the kernel holds.
 
 pub(crate) mod aliases;
+pub(crate) mod blocked_files;
 pub(crate) mod limit;
 pub(crate) mod link_counts;
 pub(crate) mod moved_directories;

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K687
 """An append from a mapping of the same file returns beside another mount's change.
 

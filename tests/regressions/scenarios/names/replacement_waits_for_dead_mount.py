@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K695
 """Renaming over a file, or unlinking it, never waits for another mount's writes.
 

@@ -158,19 +158,30 @@ impl WriteRequest {
         }
     }
 
-    /// Ends `change` if it must wait, because a write-back waits for that change, and a recall for the write-back.
-    async fn lease_range(
-        &self, open: &OpenFile, is_append: bool, change: &mut Option<RangeChange>,
-    ) -> RequestResult<RangeLease> {
+    /// Returns the position, the length and the copied range of its lease.
+    fn describe_lease(&self, is_append: bool) -> (WritePosition, u64, Option<Range<u64>>) {
         let position = match is_append {
             true => WritePosition::Append,
             false => WritePosition::At(self.range.start),
         };
-        let (file, length_bytes) = (&open.file, self.range.end - self.range.start);
         let copied_range = self.is_cached.then(|| self.range.clone());
-        if let Some(lease) = file.try_lease_write(position, length_bytes, copied_range.clone()) {
+        (position, self.range.end - self.range.start, copied_range)
+    }
+
+    fn try_lease_range(&self, open: &OpenFile, is_append: bool) -> Option<RangeLease> {
+        let (position, length_bytes, copied_range) = self.describe_lease(is_append);
+        (open.file).try_lease_write(position, length_bytes, copied_range)
+    }
+
+    /// Ends `change` if it must wait, because a write-back waits for that change, and a recall for the write-back.
+    async fn lease_range(
+        &self, open: &OpenFile, is_append: bool, change: &mut Option<RangeChange>,
+    ) -> RequestResult<RangeLease> {
+        if let Some(lease) = self.try_lease_range(open, is_append) {
             return Ok(lease);
         }
+        let (file, (position, length_bytes, copied_range)) =
+            (&open.file, self.describe_lease(is_append));
         *change = None;
         // The new holder of a lost lock must not be recalled for a write that fails anyway.
         file.confirm_locks().await?;
@@ -341,6 +352,7 @@ impl FileWriter {
             thread,
             ..
         } = &write.request;
+        let _locked_change = open.cache.begin_locked_change();
         let cached_write = is_cached.then(|| CachedWrite::new(open, range.clone(), *thread));
         let _request = is_cached.then(|| {
             open.cache
@@ -427,6 +439,11 @@ impl FileWriter {
                 lease = request.lease_range(open, is_append, &mut change).await?;
                 lease = Box::pin(write.check_range(open, lease)).await?;
             }
+            // The caller's memory may map this file, or one whose writer waits for this one. Its fill queues behind
+            // the requests that wait for this lease and change.
+            let reads_memory = call.is_some() && (is_append || append_override.is_some());
+            let mut lease = Some(lease).filter(|_| !reads_memory);
+            change.take_if(|_| reads_memory);
             if let Some(candidate) = call.filter(|_| !is_awaited && append_override.is_some())
                 && !candidate.is_asynchronous
                 && !open
@@ -438,19 +455,15 @@ impl FileWriter {
                 call = None;
             }
             request.apply_flags(call);
-            if request.is_append != is_append {
-                drop(lease);
-                lease = (request.lease_range(open, request.is_append, &mut change)).await?;
-            }
             let appender = request.thread.filter(|_| request.is_append);
-            let (mut record, mut _record_permit) = (None, None);
+            let (mut record, mut record_permit) = (None, None);
             if let Some(thread) = appender {
                 let (data, _permit) = stalled.load_data(LoadPurpose::Inspection).await?;
                 let selection =
                     open.whole_appends
                         .select_data(thread, call, range.start, data.clone());
                 let selected_data;
-                (selected_data, _record_permit) = selection.await;
+                (selected_data, record_permit) = selection.await;
                 record = (selected_data.len() != data.len()).then_some(selected_data);
             }
             open.record_append_progress();
@@ -459,10 +472,17 @@ impl FileWriter {
                 && (call.is_some() || request.may_have_successor())
                 && !cache.open_record.extend_record(open.file.id())
             {
-                drop(lease);
+                lease = None;
                 request.lease_record(open, &mut change).await?;
-                lease = request.lease_range(open, true, &mut change).await?;
             }
+            let lease = match lease.or_else(|| request.try_lease_range(open, request.is_append)) {
+                Some(lease) => lease,
+                None => {
+                    // Another mount's append may need the permits before this one gets its lease.
+                    drop(record_permit.take());
+                    (request.lease_range(open, request.is_append, &mut change)).await?
+                }
+            };
             let begun_change = change.take().unwrap_or_else(|| {
                 let change = request.begin_change(open);
                 cached_write.inspect(|write| write.find_refills());
@@ -551,6 +571,7 @@ impl FileWriter {
         &self, open: &OpenFile, range: Range<u64>, flags: FallocateFlags,
         caller: Option<UnprivilegedCaller>,
     ) -> RequestResult<()> {
+        let _locked_change = open.cache.begin_locked_change();
         let is_hole_punched = flags.intersects(
             FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE,
         );

@@ -43,6 +43,7 @@ impl FileWriter {
             .and_then(|()| input.file.check_read(&(0..u64::MAX)))
             .map_err(|_| Errno::EOPNOTSUPP)?;
 
+        let _locked_change = output.cache.begin_locked_change();
         output.cache.state.lock().record_change_request(false);
         self.clear_privileges(output, filter_caller(output, caller))
             .await?;

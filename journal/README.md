@@ -117,6 +117,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Attribution, eviction and subdirectory mounts](attribution.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [A mount outlives its process](mount-supervisor.md)
+- [A successor drops the mapped pages first](successor-pages.md)
 - [Processes of a local cluster](local-cluster.md)
 - [ACLs are enforced by the kernel and identified by a digest](acls.md)
 - [Tree commands run in the caller's process, and batch only what the kernel serializes](tree-commands.md)

@@ -23,7 +23,7 @@ A record is a MessagePack value and three counters in shared memory. A write set
 
 A successor reads the old file, writes its own, and passes that to the supervisor before it reads a request. So the format can change, and a crash during the takeover leaves the old file intact.
 
-The kernel's pages are not recorded. The successor assumes the worst: any page is cached, outdated and padded. The mount already had that state after another mount's truncation.
+The kernel's pages are not recorded. The successor assumes the worst: any page is cached, outdated and padded. The mount already had that state after another mount's truncation. It [drops the mappable pages first](successor-pages.md).
 
 ### Sessions
 

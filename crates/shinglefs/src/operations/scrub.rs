@@ -130,5 +130,15 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
         skipped_count == 0,
         "{skipped_count} nodes were down, so their drives are not verified"
     );
+    let map = cluster.get_map();
+    let unreadable_drives = map.list_drives().filter(|(_, info, health)| {
+        !health.is_readable() && baselines.iter().any(|(node, _)| *node == info.node)
+    });
+    let names = unreadable_drives.map(|(drive, info, _)| format!("{drive} of {}", info.node));
+    let names = Vec::from_iter(names).join(", ");
+    anyhow::ensure!(
+        names.is_empty(),
+        "these drives are down and not verified: {names}; `shinglefs remove` a drive that is rebuilt"
+    );
     Ok(())
 }

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K646
 """`scrub --wait` must fail while a drive is down. Here the drive's columns are not rebuilt yet.
 

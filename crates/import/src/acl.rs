@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use nix::unistd::{Group, User};
 use shinglefs_protocol::acl::{Acl, AclChange, AclKind, AclTag};
@@ -10,6 +10,8 @@ use shinglefs_protocol::acl::{Acl, AclChange, AclKind, AclTag};
 use crate::entry::EntryAttributes;
 
 const PERMISSION_LETTERS: [(char, u16); 3] = [('r', 4), ('w', 2), ('x', 1)];
+/// The kernel reads an ACL into one page of 4 KiB, and otherwise denies all access.
+const MAX_ENTRY_COUNT: usize = 511;
 
 pub(crate) fn get_pax_keyword(kind: AclKind) -> &'static str {
     match kind {
@@ -96,9 +98,15 @@ impl EntryAttributes {
                 .map_err(|_| anyhow!("{} is not a valid ACL", kind.get_xattr_name())),
             None => read_text(kind).map_or(Ok(None), |text| parse_text(text)),
         });
-        let access = access?;
+        let (access, default) = (access?, default?);
+        for entry_count in access.iter().chain(&default).map(|acl| acl.entries().len()) {
+            ensure!(
+                entry_count <= MAX_ENTRY_COUNT,
+                "an ACL has {entry_count} entries, and the limit is {MAX_ENTRY_COUNT}"
+            );
+        }
         self.mode = (access.as_ref()).map_or(self.mode, |acl| self.mode & !0o777 | acl.get_mode());
-        (self.access_acl, self.default_acl) = (access.filter(Acl::is_extended), default?);
+        (self.access_acl, self.default_acl) = (access.filter(Acl::is_extended), default);
         (self.xattrs).retain(|(name, _)| AclKind::from_xattr_name(name).is_none());
         Ok(self)
     }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, Metadata};
 use std::io;
+use std::ops::Range;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -10,11 +11,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use rustix::fs::{FileType, Mode, OFlags};
+use rustix::fs::{FileType, Mode, OFlags, SeekFrom, seek};
+use rustix::io::Errno;
 use shinglefs_protocol::file::FileKind;
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
+use crate::chunks::{Chunk, split_chunks};
 use crate::entry::{
     BUFFERED_CHUNK_COUNT, CHUNK_BYTES, Content, EntryAttributes, FileContent, SourceEntry,
 };
@@ -77,7 +80,7 @@ fn describe_entry(root: &Path, path: &Path) -> Result<(SourceEntry, Metadata)> {
         FileType::Socket => create_node(FileKind::Socket),
         FileType::CharacterDevice => create_node(FileKind::CharacterDevice),
         FileType::BlockDevice => create_node(FileKind::BlockDevice),
-        _ => Content::File(read_content(path.to_owned(), metadata.clone())),
+        _ => Content::File(read_content(path.to_owned(), metadata.clone())?),
     };
     let attributes = EntryAttributes {
         mode: metadata.mode() as u16 & 0o7777,
@@ -95,6 +98,7 @@ fn describe_entry(root: &Path, path: &Path) -> Result<(SourceEntry, Metadata)> {
             path,
             content,
             attributes,
+            is_separated: false,
         },
         metadata,
     ))
@@ -112,32 +116,60 @@ fn read_xattrs(path: &Path) -> io::Result<Vec<(Bytes, Bytes)>> {
     Ok(xattrs)
 }
 
-fn read_content(path: PathBuf, metadata: Metadata) -> FileContent {
+fn open_file(path: &Path) -> io::Result<fs::File> {
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
+}
+
+/// Seeks only in a file whose blocks lack at least one chunk.
+fn list_source_ranges(path: &Path, metadata: &Metadata) -> io::Result<Vec<Range<u64>>> {
     let size_bytes = metadata.len();
-    let reads = stream::iter((0..size_bytes).step_by(CHUNK_BYTES as usize)).map(move |offset| {
+    if metadata.blocks() * 512 + CHUNK_BYTES > size_bytes {
+        return Ok(Vec::from_iter(std::iter::once(0..size_bytes)));
+    }
+    let (file, mut ranges, mut end_offset) = (open_file(path)?, Vec::new(), 0);
+    while end_offset < size_bytes {
+        let start_offset = match seek(&file, SeekFrom::Data(end_offset)) {
+            Err(Errno::NXIO) => break,
+            result => result?.min(size_bytes),
+        };
+        end_offset = seek(&file, SeekFrom::Hole(start_offset))?.min(size_bytes);
+        ranges.push(start_offset..end_offset);
+    }
+    check_version(&file, metadata).map(|()| ranges)
+}
+
+fn read_content(path: PathBuf, metadata: Metadata) -> io::Result<FileContent> {
+    let (size_bytes, ranges) = (metadata.len(), list_source_ranges(&path, &metadata)?);
+    let data_bytes = ranges.iter().map(|range| range.end - range.start).sum();
+    let reads = stream::iter(split_chunks(ranges)).map(move |position| {
         let (path, metadata) = (path.clone(), metadata.clone());
-        spawn_blocking(move || read_chunk(&path, &metadata, offset))
+        spawn_blocking(move || read_chunk(&path, &metadata, position))
     });
-    FileContent {
+    Ok(FileContent {
         size_bytes,
+        data_bytes,
         is_compared: false,
         chunks: reads
             .buffered(BUFFERED_CHUNK_COUNT)
             .map(|result| result?)
             .boxed(),
-    }
+    })
 }
 
 /// Opens `path` for each chunk, so that the thousands of files in progress hold no descriptors.
-fn read_chunk(path: &Path, expected: &Metadata, offset: u64) -> io::Result<Bytes> {
-    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    let mut file = fs::File::from(rustix::fs::open(path, flags, Mode::empty())?);
-    io::Seek::seek(&mut file, io::SeekFrom::Start(offset))?;
-    let chunk = crate::read_next_chunk(&mut file, expected.len() - offset);
+fn read_chunk(path: &Path, expected: &Metadata, position: (u64, usize)) -> io::Result<Chunk> {
+    let mut file = open_file(path)?;
+    seek(&file, SeekFrom::Start(position.0))?;
+    let chunk = Chunk::read_next(&mut file, position);
+    check_version(&file, expected).and(chunk)
+}
+
+fn check_version(file: &fs::File, expected: &Metadata) -> io::Result<()> {
     let get_version =
         |metadata: &Metadata| (metadata.ino(), metadata.len(), metadata.modified().ok());
     if get_version(&file.metadata()?) != get_version(expected) {
         return Err(io::Error::other("the source has changed during the import"));
     }
-    chunk
+    Ok(())
 }

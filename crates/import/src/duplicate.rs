@@ -1,45 +1,21 @@
 //! Copies a file inside the filesystem.
 
-use std::ops::Range;
-
 use bytes::Bytes;
-use shinglefs_client::{Access, Client, File, NewInode, SeekTarget, WritePosition};
+use shinglefs_client::{Access, Client, File, NewInode, WritePosition};
 use shinglefs_protocol::file::SetAttributes;
 use shinglefs_protocol::quota::QUOTA_EXEMPT_UID;
-use shinglefs_protocol::{Error, FileError, InodeId, Result};
+use shinglefs_protocol::{FileError, InodeId, Result};
 
-use crate::entry::{CHUNK_BYTES, EntryAttributes};
+use crate::chunks::{list_data_ranges, split_chunks};
+use crate::entry::EntryAttributes;
 use crate::names::{describe_temporary, remove_temporary};
 use crate::writer::set_attributes;
 
 /// A copy leaves this fraction of the capacity available.
 const RESERVE_DIVISOR: u64 = 20;
 
-pub(crate) async fn list_data_ranges(file: &File) -> Result<Vec<Range<u64>>> {
-    let mut ranges = Vec::<Range<u64>>::new();
-    loop {
-        let find_range = async {
-            let offset = ranges.last().map_or(0, |range| range.end);
-            let start = file.seek(offset, SeekTarget::Data).await?;
-            Ok(start..file.seek(start, SeekTarget::Hole).await?)
-        };
-        match find_range.await {
-            Err(Error::File(FileError::OffsetBeyondEnd)) => return Ok(ranges),
-            result => ranges.push(result?),
-        }
-    }
-}
-
-/// Returns the offset and the length of each chunk.
-pub(crate) fn split_chunks(ranges: &[Range<u64>]) -> impl Iterator<Item = (u64, usize)> + Send {
-    ranges.iter().flat_map(|range| {
-        let offsets = range.clone().step_by(CHUNK_BYTES as usize);
-        offsets.map(|offset| (offset, CHUNK_BYTES.min(range.end - offset) as usize))
-    })
-}
-
 async fn copy_data(source: &File, destination: &File) -> Result<()> {
-    for (offset, length_bytes) in split_chunks(&list_data_ranges(source).await?) {
+    for (offset, length_bytes) in split_chunks(list_data_ranges(source).await?) {
         let data = source.read(offset, length_bytes).await?;
         destination
             .write(WritePosition::At(offset), &data.concat())

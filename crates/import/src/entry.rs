@@ -9,6 +9,7 @@ use shinglefs_client::Client;
 use shinglefs_protocol::acl::{Acl, AclKind};
 use shinglefs_protocol::file::{Attributes, FileKind, Timestamp, is_xattr_supported};
 
+use crate::chunks::Chunk;
 use crate::removals::KeptNames;
 
 /// Sources deliver the content of a file in chunks of at most this size.
@@ -21,6 +22,9 @@ pub struct SourceEntry {
     pub(crate) path: PathBuf,
     pub(crate) content: Content,
     pub(crate) attributes: EntryAttributes,
+    /// Whether an existing inode is replaced if it has further links. An incremental archive omits
+    /// unchanged paths, so no other entry would separate them from this one.
+    pub(crate) is_separated: bool,
 }
 
 pub(crate) enum Content {
@@ -46,10 +50,13 @@ pub(crate) enum Content {
 
 pub(crate) struct FileContent {
     pub size_bytes: u64,
+    /// The total length of `chunks`.
+    pub data_bytes: u64,
     /// Whether an existing file must also have the same bytes to be skipped. An archive may hold
     /// several versions of a name with one size and time.
     pub is_compared: bool,
-    pub chunks: BoxStream<'static, io::Result<Bytes>>,
+    /// In ascending order. The ranges between them are holes.
+    pub chunks: BoxStream<'static, io::Result<Chunk>>,
 }
 
 #[derive(Clone, Default)]
@@ -95,6 +102,13 @@ impl EntryAttributes {
 }
 
 impl Content {
+    pub fn count_data_bytes(&self) -> u64 {
+        match self {
+            Self::File(content) => content.data_bytes,
+            _ => 0,
+        }
+    }
+
     pub fn size_bytes(&self) -> u64 {
         match self {
             Self::File(content) => content.size_bytes,

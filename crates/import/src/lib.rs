@@ -7,6 +7,7 @@
 //! - An existing entry is replaced only by a complete one, and no name outside the destination changes.
 
 mod acl;
+mod chunks;
 mod directories;
 mod directory_source;
 mod duplicate;
@@ -61,15 +62,6 @@ fn create_channel<T>(capacity: usize) -> (mpsc::Sender<T>, impl Stream<Item = T>
         sender,
         futures::stream::poll_fn(move |context| receiver.poll_recv(context)),
     )
-}
-
-fn read_next_chunk(
-    reader: &mut impl std::io::Read,
-    remaining_bytes: u64,
-) -> std::io::Result<bytes::Bytes> {
-    let mut chunk = vec![0; CHUNK_BYTES.min(remaining_bytes) as usize];
-    reader.read_exact(&mut chunk)?;
-    Ok(chunk.into())
 }
 
 /// Finds or creates the directory `path`, which starts at the filesystem's root. Its parent must exist.
@@ -183,7 +175,8 @@ impl<F: FnMut(Outcome) -> Result<()>> Importer<F> {
         };
         let ((predecessor, sender), writer) =
             (self.order.add_task(&entry.path), self.writer.clone());
-        let buffered_bytes = size_bytes.min(BUFFERED_CHUNK_COUNT as u64 * CHUNK_BYTES);
+        let buffered_bytes =
+            (entry.content.count_data_bytes()).min(BUFFERED_CHUNK_COUNT as u64 * CHUNK_BYTES);
         self.start_task(paths, buffered_bytes, async move {
             let (target_completion, target_sender) = target_task.unzip();
             let is_target_imported = target_completion.unwrap_or(predecessor.clone()).await;

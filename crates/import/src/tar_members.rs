@@ -3,7 +3,7 @@
 //! `tar::Archive` ends a pax record at any newline, and ignores global headers and pax sparse
 //! maps, so it is not used.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
@@ -12,8 +12,15 @@ use bytes::Bytes;
 
 use crate::tar_header::{BLOCK_BYTES, Header, MemberType, SIZE, SPARSE_FILE_SIZE, trim_at_nul};
 
-/// Bounds the memory for one pax header, long name or sparse map.
+/// Bounds the memory for one pax header, long name or sparse map, except where `export` has no bound.
 const MAX_EXTENSION_BYTES: u64 = 256 << 20;
+/// A text sparse map may also take this fraction of its member. `export` needs 34 bytes for a page.
+const SPARSE_MAP_DIVISOR: u64 = 64;
+/// The records that precede a directory's names, which are its attributes and its path.
+const MAX_DUMPDIR_OFFSET: u64 = 16 << 20;
+pub(crate) const DUMPDIR_KEYWORD: &str = "GNU.dumpdir";
+/// The name of each extended header from `export`. Other writers include the member's name or an `@`.
+pub(crate) const EXPORT_EXTENSION_NAME: &str = "PaxHeader";
 
 pub(crate) struct Member {
     pub header: Header,
@@ -21,6 +28,8 @@ pub(crate) struct Member {
     pub records: BTreeMap<Bytes, Bytes>,
     /// The size of the file, including its holes.
     pub size_bytes: u64,
+    /// The parts of the file that the archive stores.
+    pub stored_ranges: Vec<Range<u64>>,
 }
 
 impl Member {
@@ -37,15 +46,14 @@ impl Member {
     }
 }
 
-/// As a `Read`, it returns the content of the current member, with zeros for its holes.
+/// As a `Read`, it returns the stored ranges of the current member. Read no more than those.
 pub(crate) struct MemberReader<R> {
     reader: R,
     global_records: BTreeMap<Bytes, Bytes>,
-    /// The unread parts of the current file that the archive stores.
-    stored_ranges: VecDeque<Range<u64>>,
-    unread_range: Range<u64>,
     bytes_before_header: u64,
     has_read_header: bool,
+    /// Whether `export` has written the archive, which then must have end blocks.
+    is_export: bool,
 }
 
 impl<R: BufRead> MemberReader<R> {
@@ -53,17 +61,16 @@ impl<R: BufRead> MemberReader<R> {
         Self {
             reader,
             global_records: BTreeMap::new(),
-            stored_ranges: VecDeque::new(),
-            unread_range: 0..0,
             bytes_before_header: 0,
             has_read_header: false,
+            is_export: false,
         }
     }
 
     /// Returns `None` at the end of the archive.
     pub fn read_member(&mut self) -> Result<Option<Member>> {
         let (mut records, mut sparse_map) = (BTreeMap::new(), Vec::new());
-        let mut long_names = BTreeMap::new();
+        let (mut long_names, mut has_export_extension) = (BTreeMap::new(), false);
         let header = loop {
             let Some(header) = self.read_header()? else {
                 ensure!(
@@ -78,6 +85,7 @@ impl<R: BufRead> MemberReader<R> {
                     self.global_records.extend(parse_records(data)?);
                 }
                 MemberType::LocalRecords => {
+                    has_export_extension = header.get_name() == EXPORT_EXTENSION_NAME.as_bytes();
                     for (keyword, value) in parse_records(self.read_extension(&header)?)? {
                         if let b"GNU.sparse.offset" | b"GNU.sparse.numbytes" | b"GNU.sparse.map" =
                             &keyword[..]
@@ -105,14 +113,16 @@ impl<R: BufRead> MemberReader<R> {
                 _ => break header,
             }
         };
+        self.is_export |= has_export_extension && header.get_name() == b"./";
         let mut member = Member {
             header,
             records: long_names,
             size_bytes: 0,
+            stored_ranges: Vec::new(),
         };
         member.records.extend(self.global_records.clone());
         member.records.extend(records);
-        member.size_bytes = self.start_content(&member, sparse_map)?;
+        self.start_content(&mut member, sparse_map)?;
         Ok(Some(member))
     }
 
@@ -127,6 +137,7 @@ impl<R: BufRead> MemberReader<R> {
         let (header, length_bytes) = self.read_block()?;
         if length_bytes == 0 {
             ensure!(self.has_read_header, "it is empty");
+            ensure!(!self.is_export, "it is truncated after a member");
             tracing::warn!("the archive has no end blocks, so it may be truncated after a member");
             return Ok(None);
         }
@@ -173,18 +184,25 @@ impl<R: BufRead> MemberReader<R> {
 
     fn read_extension(&mut self, header: &Header) -> Result<Bytes> {
         let size_bytes = header.get_number::<u64>(SIZE)?;
-        ensure!(
-            size_bytes <= MAX_EXTENSION_BYTES,
-            "an extended header has {size_bytes} bytes, and the limit is {MAX_EXTENSION_BYTES}"
-        );
-        let mut data = vec![0; size_bytes.next_multiple_of(BLOCK_BYTES) as usize];
-        self.read_stored(&mut data)?;
+        let (mut data, padded_bytes) = (Vec::new(), add_padding(size_bytes)?);
+        if size_bytes > MAX_EXTENSION_BYTES {
+            let mut prefix = self.reader.by_ref().take(MAX_DUMPDIR_OFFSET);
+            prefix.read_to_end(&mut data)?;
+            let pattern = format!(" {DUMPDIR_KEYWORD}=");
+            ensure!(
+                (data.windows(pattern.len())).any(|window| window == pattern.as_bytes()),
+                "an extended header has {size_bytes} bytes, and the limit is {MAX_EXTENSION_BYTES}"
+            );
+        }
+        let mut rest = self.reader.by_ref().take(padded_bytes - data.len() as u64);
+        rest.read_to_end(&mut data)?;
+        ensure!(rest.limit() == 0, "it is truncated");
         data.truncate(size_bytes as usize);
         Ok(data.into())
     }
 
-    /// Returns the file's size. `sparse_map` has the offsets and lengths from the pax records.
-    fn start_content(&mut self, member: &Member, mut sparse_map: Vec<u64>) -> Result<u64> {
+    /// Sets the size and the ranges of `member`. `sparse_map` has the offsets and lengths from the pax records.
+    fn start_content(&mut self, member: &mut Member, mut sparse_map: Vec<u64>) -> Result<()> {
         use MemberType::{BlockDevice, CharacterDevice, Directory, Fifo, HardLink, Symlink};
         let header = &member.header;
         let mut stored_bytes = match (member.get_number("size")?, header.get_type()) {
@@ -209,12 +227,12 @@ impl<R: BufRead> MemberReader<R> {
             sparse_map = vec![0, stored_bytes];
             stored_bytes
         };
-        self.stored_ranges = list_stored_ranges(&sparse_map, stored_bytes, size_bytes).with_context(|| {
+        member.stored_ranges = list_stored_ranges(&sparse_map, stored_bytes, size_bytes).with_context(|| {
             format!("a sparse map does not describe {stored_bytes} stored bytes in a file of {size_bytes}")
         })?;
-        self.unread_range = 0..size_bytes;
+        member.size_bytes = size_bytes;
         self.bytes_before_header = add_padding(stored_bytes)?;
-        Ok(size_bytes)
+        Ok(())
     }
 
     fn read_gnu_sparse_map(&mut self, header: &Header) -> Result<Vec<u64>> {
@@ -234,7 +252,8 @@ impl<R: BufRead> MemberReader<R> {
 
     /// Reads the lines that precede the data, and subtracts their blocks from `stored_bytes`.
     fn read_text_sparse_map(&mut self, stored_bytes: &mut u64) -> Result<Vec<u64>> {
-        let limit_bytes = MAX_EXTENSION_BYTES.min(*stored_bytes / BLOCK_BYTES * BLOCK_BYTES);
+        let limit_bytes = (*stored_bytes / SPARSE_MAP_DIVISOR).max(MAX_EXTENSION_BYTES);
+        let limit_bytes = limit_bytes.min(*stored_bytes) / BLOCK_BYTES * BLOCK_BYTES;
         let mut reader = self.reader.by_ref().take(limit_bytes);
         let mut lines = reader.by_ref().split(b'\n');
         let mut read_number = || parse_number(&lines.next().context("a sparse map is truncated")??);
@@ -250,23 +269,8 @@ impl<R: BufRead> MemberReader<R> {
 
 impl<R: BufRead> Read for MemberReader<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let offset = self.unread_range.start;
-        let (end_offset, is_stored) = match self.stored_ranges.front() {
-            Some(range) if range.start <= offset => (range.end, true),
-            Some(range) => (range.start, false),
-            None => (self.unread_range.end, false),
-        };
-        let length = (end_offset - offset).min(buffer.len() as u64);
-        let buffer = &mut buffer[..length as usize];
-        if is_stored {
-            self.read_stored(buffer)?;
-            self.bytes_before_header -= length;
-            self.stored_ranges
-                .pop_front_if(|range| range.end == offset + length);
-        } else {
-            buffer.fill(0);
-        }
-        self.unread_range.start += length;
+        self.read_stored(buffer)?;
+        self.bytes_before_header -= buffer.len() as u64;
         Ok(buffer.len())
     }
 }
@@ -281,17 +285,17 @@ fn list_stored_ranges(
     sparse_map: &[u64],
     mut stored_bytes: u64,
     size_bytes: u64,
-) -> Option<VecDeque<Range<u64>>> {
+) -> Option<Vec<Range<u64>>> {
     let (pairs, []) = sparse_map.as_chunks() else {
         return None;
     };
-    let (mut ranges, mut end_offset) = (VecDeque::new(), 0);
+    let (mut ranges, mut end_offset) = (Vec::new(), 0);
     for &[offset, length] in pairs.iter().filter(|[_, length]| *length > 0) {
         end_offset = offset
             .checked_add(length)
             .filter(|_| offset >= end_offset)?;
         stored_bytes = stored_bytes.checked_sub(length)?;
-        ranges.push_back(offset..end_offset);
+        ranges.push(offset..end_offset);
     }
     (stored_bytes == 0 && end_offset <= size_bytes).then_some(ranges)
 }

@@ -18,13 +18,14 @@ use tokio::sync::mpsc::Sender;
 use tokio::task::spawn_blocking;
 
 use crate::acl::get_pax_keyword;
+use crate::chunks::{Chunk, split_chunks};
+use crate::create_channel;
 use crate::entry::{
     BUFFERED_CHUNK_COUNT, CHUNK_BYTES, Content, EntryAttributes, FileContent, SourceEntry,
 };
 use crate::removals::parse_dumpdir;
 use crate::tar_header::{GID, MODE, MODIFICATION_TIME, MemberType, UID};
-use crate::tar_members::{Member, MemberReader};
-use crate::{create_channel, read_next_chunk};
+use crate::tar_members::{DUMPDIR_KEYWORD, Member, MemberReader};
 
 /// Linux has no other mode for a symbolic link, although the archives of other systems do.
 const SYMLINK_MODE: u16 = 0o777;
@@ -55,10 +56,11 @@ fn send_entries(
 ) -> Result<()> {
     let mut reader = MemberReader::new(BufReader::with_capacity(CHUNK_BYTES as usize / 8, reader));
     while let Some(member) = reader.read_member()? {
-        let ((chunk_sender, chunks), size_bytes) =
-            (create_channel(BUFFERED_CHUNK_COUNT), member.size_bytes);
+        let (chunk_sender, chunks) = create_channel(BUFFERED_CHUNK_COUNT);
+        let ranges = &member.stored_ranges;
         let content = FileContent {
-            size_bytes,
+            size_bytes: member.size_bytes,
+            data_bytes: ranges.iter().map(|range| range.end - range.start).sum(),
             is_compared: true,
             chunks: chunks.boxed(),
         };
@@ -68,8 +70,8 @@ fn send_entries(
         {
             return Ok(());
         }
-        for offset in (0..size_bytes).step_by(CHUNK_BYTES as usize) {
-            let chunk = read_next_chunk(&mut reader, size_bytes - offset)?;
+        for position in split_chunks(member.stored_ranges) {
+            let chunk = Chunk::read_next(&mut reader, position)?;
             // The receiver is gone if the entry has failed.
             if chunk_sender.blocking_send(Ok(chunk)).is_err() {
                 break;
@@ -100,6 +102,7 @@ fn describe_entry(
         path,
         content,
         attributes,
+        is_separated: is_incremental,
     })
 }
 
@@ -128,7 +131,9 @@ fn describe_content(
             bail!("an incremental archive must have the pax format")
         }
         MemberType::Directory | MemberType::DumpDirectory => {
-            let dumpdir = member.get_record("GNU.dumpdir").filter(|_| is_incremental);
+            let dumpdir = member
+                .get_record(DUMPDIR_KEYWORD)
+                .filter(|_| is_incremental);
             Content::Directory {
                 kept_names: dumpdir.map(parse_dumpdir).transpose()?,
             }

@@ -16,6 +16,7 @@ use shinglefs_protocol::file::{
 };
 use twox_hash::XxHash3_64;
 
+use crate::chunks::{Chunk, list_data_ranges, split_chunks};
 use crate::directories::find_directory;
 use crate::entry::{CHUNK_BYTES, Content, EntryAttributes, FileContent, SourceEntry};
 use crate::names::{
@@ -125,6 +126,7 @@ impl EntryWriter {
             Content::Directory { .. } | Content::Invalid(_) => false,
         };
         if !(has_content
+            && !(entry.is_separated && existing.link_count > 1)
             && self.has_attributes(existing, &entry.attributes).await?
             && self.assign_inode(existing.inode))
         {
@@ -160,31 +162,46 @@ impl EntryWriter {
     /// that the comparison has consumed are read from `inode` instead.
     async fn compare_content(&self, inode: InodeId, content: &mut FileContent) -> Result<bool> {
         let file = Arc::new(self.client.open_file(inode, Access::ReadOnly).await?);
-        let read_chunk = move |offset| {
+        let Ok(ranges) = list_data_ranges(&file).await else {
+            return Ok(false);
+        };
+        let read_chunk = move |(offset, length_bytes)| {
             let file = file.clone();
             async move {
-                let buffers = file.read(offset, CHUNK_BYTES as usize).await;
-                Ok(Bytes::from(
-                    buffers.map_err(std::io::Error::other)?.concat(),
-                ))
+                let buffers = file.read(offset, length_bytes).await;
+                let data = buffers.map_err(std::io::Error::other)?.concat().into();
+                Ok(Chunk { offset, data })
             }
         };
-        let mut offset = 0;
-        while let Some(chunk) = content.chunks.try_next().await? {
-            if !read_chunk(offset).await.is_ok_and(|stored| stored == chunk) {
-                let equal_chunks =
-                    stream::iter((0..offset).step_by(CHUNK_BYTES as usize)).then(read_chunk);
-                let later_chunks = std::mem::replace(&mut content.chunks, stream::empty().boxed());
-                content.chunks = equal_chunks
-                    .chain(stream::iter([Ok(chunk)]))
-                    .chain(later_chunks)
-                    .boxed();
-                return Ok(false);
+        let (mut equal_ranges, mut read_bytes) = (RangeSet::new(), 0);
+        let different_chunk = loop {
+            let Some(chunk) = content.chunks.try_next().await? else {
+                break None;
+            };
+            let stored = read_chunk((chunk.offset, chunk.data.len())).await;
+            if !stored.is_ok_and(|stored| stored.data == chunk.data) {
+                break Some(chunk);
             }
-            offset += chunk.len() as u64;
+            equal_ranges.insert(chunk.get_range());
+            read_bytes += chunk.data.len() as u64;
+        };
+        let mut is_equal = different_chunk.is_none();
+        if is_equal {
+            check_length(read_bytes, content.data_bytes)?;
+            let gaps = Vec::from_iter(ranges.iter().flat_map(|range| equal_ranges.gaps(range)));
+            let chunks = stream::iter(split_chunks(gaps)).then(&read_chunk);
+            is_equal = (chunks
+                .all(|chunk| std::future::ready(chunk.is_ok_and(|chunk| chunk.is_zero()))))
+            .await;
         }
-        check_length(offset, content.size_bytes)?;
-        Ok(true)
+        if !is_equal {
+            let later_chunks = std::mem::replace(&mut content.chunks, stream::empty().boxed());
+            content.chunks = (stream::iter(split_chunks(equal_ranges)).then(read_chunk))
+                .chain(stream::iter(different_chunk.map(Ok)))
+                .chain(later_chunks)
+                .boxed();
+        }
+        Ok(is_equal)
     }
 
     async fn create_entry(&self, entry: SourceEntry, new_inode: NewInode) -> Result<()> {
@@ -238,23 +255,31 @@ impl EntryWriter {
     }
 
     async fn copy_content(&self, file: &File, content: &mut FileContent) -> Result<()> {
-        let (mut hashes, mut offset) = (Vec::new(), 0);
+        let (mut hashes, mut read_bytes, mut end_offset) = (Vec::new(), 0, 0);
         while let Some(chunk) = content.chunks.try_next().await? {
-            let end_offset = offset + chunk.len() as u64;
-            hashes.extend(self.is_verified.then(|| XxHash3_64::oneshot(&chunk)));
-            // Chunks of zeros become holes.
-            if end_offset == content.size_bytes || chunk.iter().any(|&byte| byte != 0) {
-                file.write_owned(WritePosition::At(offset), chunk).await?;
+            let length_bytes = chunk.data.len();
+            read_bytes += length_bytes as u64;
+            if self.is_verified {
+                hashes.push((chunk.offset, length_bytes, XxHash3_64::oneshot(&chunk.data)));
             }
-            offset = end_offset;
+            // Whole chunks of zeros become holes.
+            if length_bytes as u64 != CHUNK_BYTES || !chunk.is_zero() {
+                end_offset = chunk.get_range().end;
+                (file.write_owned(WritePosition::At(chunk.offset), chunk.data)).await?;
+            }
         }
-        let size_bytes = content.size_bytes;
-        check_length(offset, size_bytes)?;
+        check_length(read_bytes, content.data_bytes)?;
         file.flush().await?;
-        for (expected, offset) in hashes.into_iter().zip((0..).step_by(CHUNK_BYTES as usize)) {
-            let buffers = file
-                .read(offset, CHUNK_BYTES.min(size_bytes - offset) as usize)
-                .await?;
+        if end_offset < content.size_bytes {
+            let changes = SetAttributes {
+                inode: file.get_cached_attributes().inode,
+                size_bytes: Some(content.size_bytes),
+                ..SetAttributes::default()
+            };
+            self.client.set_attributes(changes).await?;
+        }
+        for (offset, length_bytes, expected) in hashes {
+            let buffers = file.read(offset, length_bytes).await?;
             let actual = match &buffers[..] {
                 [buffer] => XxHash3_64::oneshot(buffer),
                 _ => XxHash3_64::oneshot(&buffers.concat()),

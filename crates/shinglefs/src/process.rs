@@ -18,6 +18,9 @@ use crate::memory_limit::read_memory_limit_bytes;
 
 /// Starts the last message of a process that fails.
 pub const ERROR_PREFIX: &str = "error: ";
+/// A command prints the warnings about its result, but not those of the requests that it retries.
+const COMMAND_LOG_LEVELS: &str =
+    "error,shinglefs::=warn,shinglefs_import=warn,shinglefs_recovery=warn,shinglefs_tree=warn";
 /// The memory of a mount besides its buffers.
 const OVERHEAD_BYTES: u64 = 64 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -114,7 +117,11 @@ pub fn initialize_process(log_format: LogFormat, is_server: bool) -> Result<()> 
         std::process::abort();
     }));
 
-    let level = if is_server { "info" } else { "error" };
+    let level = if is_server {
+        "info"
+    } else {
+        COMMAND_LOG_LEVELS
+    };
     let overrides = std::env::var(EnvFilter::DEFAULT_ENV).unwrap_or_default();
     let filter = EnvFilter::builder()
         .parse(format!("{level},openraft=off,fuser=error,{overrides}"))

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
@@ -29,20 +29,20 @@ pub(super) struct TreeWalker {
     open_directories: Vec<BoxStream<'static, Result<TreeEntry>>>,
 }
 
-async fn list_directory(
-    client: &Client,
-    directory: InodeId,
-) -> shinglefs_protocol::Result<Listing> {
+/// A directory that has been removed has no further entries.
+async fn list_directory(client: &Client, directory: InodeId) -> Result<Listing> {
     let (mut entries, mut cookie) = (Vec::new(), Some(0));
     while let Some(after_cookie) = cookie {
-        let page;
-        (page, cookie) = skip_deleted(
-            client
-                .list_attributes(directory, after_cookie, <[_]>::len)
-                .await,
-        )?
-        .unwrap_or_default();
+        let result = client.list_attributes(directory, after_cookie, <[_]>::len);
+        let Some((page, next_cookie)) = skip_deleted(result.await)? else {
+            ensure!(
+                client.get_batch_attributes([directory]).await?.is_empty(),
+                "one of its names has no inode; run `shinglefs fsck`"
+            );
+            break;
+        };
         entries.extend(page);
+        cookie = next_cookie;
     }
     entries.sort_by(|left, right| left.0.cmp(&right.0));
     // A name that is removed and created again during the listing can occur twice.

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use shinglefs_protocol::ClusterId;
 use shinglefs_protocol::file::Attributes;
+use twox_hash::XxHash3_64;
 
 const HEADER: &str = "shinglefs-manifest-1";
 const TRAILER: &[u8] = b"end";
@@ -103,11 +104,21 @@ impl Manifests {
     }
 
     /// Returns whether the previous manifest has `path` in this version.
-    pub(super) fn record_entry(&mut self, path: &Path, attributes: &Attributes) -> Result<bool> {
+    ///
+    /// A directory's `dumpdir` is part of its version, because its `attributes` are older than that.
+    /// The versions of 7321e86e lack this field, so none matches: their archives may have omitted any file.
+    pub(super) fn record_entry(
+        &mut self,
+        path: &Path,
+        attributes: &Attributes,
+        dumpdir: Option<&[u8]>,
+    ) -> Result<bool> {
         let change_time_ns = attributes.change_time.to_nanoseconds();
         let version = format!(
-            "{:x}.{change_time_ns:x}.{:x}",
-            attributes.inode.0, attributes.data_version
+            "{:x}.{change_time_ns:x}.{:x}.{:x}",
+            attributes.inode.0,
+            attributes.data_version,
+            dumpdir.map_or(0, XxHash3_64::oneshot)
         );
         write_record(
             &mut self.next,

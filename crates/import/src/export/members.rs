@@ -15,9 +15,10 @@ use tar::{EntryType, Header};
 
 use super::{ExportSummary, PendingEntry};
 use crate::acl::{format_text, get_pax_keyword};
-use crate::duplicate::{list_data_ranges, split_chunks};
+use crate::chunks::{list_data_ranges, split_chunks};
 use crate::entry::EntryAttributes;
 use crate::tar_header::BLOCK_BYTES;
+use crate::tar_members::{DUMPDIR_KEYWORD, EXPORT_EXTENSION_NAME};
 
 /// The largest values of the header's octal fields. A pax record replaces a larger one.
 const MAX_HEADER_ID: u32 = 0o7777777;
@@ -34,10 +35,10 @@ pub(super) fn skip_deleted<T>(result: Result<T, Error>) -> Result<Option<T>, Err
 pub(super) fn encode_dumpdir(listing: &[(Bytes, Attributes)]) -> Vec<u8> {
     let mut dumpdir = Vec::new();
     for (name, attributes) in listing {
-        dumpdir.push(if attributes.kind == FileKind::Directory {
-            b'D'
-        } else {
-            b'Y'
+        dumpdir.push(match attributes.kind {
+            FileKind::Socket => continue,
+            FileKind::Directory => b'D',
+            _ => b'Y',
         });
         dumpdir.extend(name.iter().chain(&[0]));
     }
@@ -148,7 +149,7 @@ impl Member {
                     range.end = range.end.min(size_bytes);
                     !range.is_empty()
                 });
-                let chunk = split_chunks(&data_ranges).next();
+                let chunk = split_chunks(data_ranges.iter().cloned()).next();
                 if let Some((offset, length_bytes)) = chunk {
                     first_chunk = Some(file.read(offset, length_bytes).await?);
                 }
@@ -161,7 +162,21 @@ impl Member {
             }
             _ => {}
         }
-        let attributes = EntryAttributes::read_inode(client, entry.attributes).await?;
+        let attributes = match EntryAttributes::read_inode(client, entry.attributes).await {
+            // Its listed entries may have moved, and are still stored below it. Its ACL is unknown.
+            Err(Error::File(FileError::StaleInode))
+                if entry.attributes.kind == FileKind::Directory =>
+            {
+                EntryAttributes {
+                    mode: entry.attributes.get_mode_bits() & 0o700,
+                    uid: entry.attributes.uid,
+                    gid: entry.attributes.gid,
+                    modification_time: entry.attributes.modification_time,
+                    ..EntryAttributes::default()
+                }
+            }
+            result => result?,
+        };
         Ok(Self {
             entry,
             attributes,
@@ -209,7 +224,7 @@ impl Member {
         header.set_cksum();
         let mut extension = Header::new_ustar();
         extension.set_entry_type(EntryType::XHeader);
-        extension.set_path("PaxHeader")?;
+        extension.set_path(EXPORT_EXTENSION_NAME)?;
         extension.set_size(records.0.len() as u64);
         extension.set_cksum();
         output.write_all(&[extension.as_bytes(), &records.0[..]].concat())?;
@@ -257,7 +272,7 @@ impl Member {
             records,
         )?;
         output.write_all(&map)?;
-        for (offset, length_bytes) in split_chunks(data_ranges) {
+        for (offset, length_bytes) in split_chunks(data_ranges.iter().cloned()) {
             let buffers = match first_chunk.take() {
                 Some(buffers) => buffers,
                 None => file.read(offset, length_bytes).await?,
@@ -285,11 +300,12 @@ impl Member {
         let inode = self.entry.attributes;
         records.add_attributes(&self.attributes);
         if let Some(dumpdir) = &self.entry.dumpdir {
-            records.add_record("GNU.dumpdir", dumpdir);
+            records.add_record(DUMPDIR_KEYWORD, dumpdir);
         }
         if let Some(mut content) = self.content.take() {
-            // One read has one version.
-            let is_atomic = split_chunks(&content.data_ranges).nth(1).is_none()
+            // One read has one version. A hole or a short read may stem from a later truncation.
+            let read_bytes: usize = content.first_chunk.iter().flatten().map(Bytes::len).sum();
+            let is_atomic = read_bytes as u64 == content.size_bytes
                 && content.file.get_cached_attributes().data_version == inode.data_version;
             summary.size_bytes += self.write_file(output, &mut content, records).await?;
             if !is_atomic

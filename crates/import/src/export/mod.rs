@@ -4,6 +4,7 @@
 //! - A directory precedes its entries, and the target of a hard link precedes the link.
 //! - The manifest has the version that an entry had before it was read. So the next export repeats
 //!   whatever changed during this one.
+//! - A restore has exactly the paths of the manifest, each as a directory or not, less deleted files.
 
 mod listing;
 mod manifest;
@@ -79,9 +80,9 @@ pub async fn export_tree(
             tracing::warn!(?path, "a tar archive cannot hold a socket");
             continue;
         }
-        let is_unchanged = manifests.record_entry(&path, &attributes)?;
-        let dumpdir = listing.filter(|_| manifests.is_incremental() && !is_unchanged);
-        let dumpdir = dumpdir.map(|listing| encode_dumpdir(&listing));
+        let dumpdir = listing.map(|listing| encode_dumpdir(&listing));
+        let is_unchanged = manifests.record_entry(&path, &attributes, dumpdir.as_deref())?;
+        let dumpdir = dumpdir.filter(|_| manifests.is_incremental() && !is_unchanged);
         // A restore replaces a changed entry, and must then reset the time of its directory.
         let is_unchanged = is_unchanged && attributes.kind != FileKind::Directory;
         exporter.summary.unchanged_count += u64::from(is_unchanged);

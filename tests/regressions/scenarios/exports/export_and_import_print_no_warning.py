@@ -1,7 +1,6 @@
-# Possible violation: .
 # Bug: K632
-"""`export` must warn about a file that changes while it is read, and `import` about an archive
-that ends between two members (K412). Both run with their default settings.
+"""`export` must warn about a file that changes while it is read, and `import` must fail for an
+export that ends between two members. Both run with their default settings.
 
 --control sets RUST_LOG=warn.
 """
@@ -15,6 +14,7 @@ from harness.cluster import log
 from harness.commands import BINARY
 from harness.files import MIB, write_file
 from harness.scenario import IS_CONTROL, run_scenario
+from harness.tar_archives import build_member
 
 SIZE_BYTES = 8 * MIB
 
@@ -47,8 +47,11 @@ def check_cluster(cluster):
     command = [BINARY, "import", *config, "--incremental", "-", "/restored"]
     result = subprocess.run(command, input=(start + rest)[:last_offset], **pipes)
     log(f"import exited with {result.returncode}: {(result.stdout + result.stderr).decode()}")
-    if result.returncode == 0 and not result.stderr:
-        violations.append("import of an archive without its last member printed no warning")
+    if result.returncode == 0 or b"truncated" not in result.stderr:
+        violations.append("import accepted an export without its last member")
+    result = subprocess.run(command, input=build_member(b"file", b"other writer"), **pipes)
+    if result.returncode != 0 or b"may be truncated" not in result.stderr:
+        violations.append(f"import of an archive without end blocks gave {result}")
     return violations
 
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K631
 """A directory is replaced by a file while `export --since` runs. After one more export, of the idle
 tree, the archives must restore that file.

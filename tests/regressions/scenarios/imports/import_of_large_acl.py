@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K649
 """`import` refuses an ACL that the kernel cannot read, or the file stays readable.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K636
 """A directory with a hard-linked file is renamed, and copied to its old name with `cp -a`. The
 restore must give the copy its own inode, as GNU tar does.

@@ -1,46 +1,39 @@
-# Possible violation: .
 # Bug: K640
-"""A directory has over 256 MiB of names: here 1.05 million of 255 bytes, or else about 4 million of
-64. `import --incremental` must restore the archive of `export --since`.
+"""`import` reads the record of a directory with over 256 MiB of names, as `export --since` writes
+it, and refuses any other extended header of that size.
 
---control uses a tenth of the names. The scenario takes about 3 minutes and 5 GB.
+--control uses a tenth of the names.
 """
 
 import os
-import subprocess
 
-from harness.cluster import log
-from harness.commands import BINARY, check_command, run_command
+from harness.commands import BINARY, run_command
+from harness.files import write_file
 from harness.scenario import IS_CONTROL, run_scenario
-from harness.tar_archives import END_BLOCKS, build_long_name, build_member, pad_to_block
+from harness.tar_archives import END_BLOCKS, build_member, build_records
 
 NAME_COUNT, NAME_BYTES = 105_000 if IS_CONTROL else 1_050_000, 255
 
 
 def check_cluster(cluster):
-    scratch, config = cluster.scratch_directory, f"--config {cluster.directory}/mount.toml"
-    os.makedirs(f"{cluster.mounts[0]}/data/samples")
-    export = f"{BINARY} export {config} /data --manifest {scratch}/manifest"
-    check_command(f"{export} > /dev/null")
+    archive, root = f"{cluster.scratch_directory}/archive", f"{cluster.mounts[0]}/restored"
+    names = b"".join(b"Y%0*d\0" % (NAME_BYTES, index) for index in range(NAME_COUNT)) + b"\0"
+    last_name = f"{NAME_COUNT - 1:0{NAME_BYTES}}"
+    os.mkdir(root)
+    for name in last_name, "removed":
+        write_file(f"{root}/{name}", b"")
 
-    # FIFOs are the cheapest entries to create.
-    name_header = build_long_name(b"samples/" + b"0" * NAME_BYTES)[:512]
-    member = build_member(b"name", type=b"6")
-    command = f"{BINARY} import {config} - /data"
-    with subprocess.Popen(command, shell=True, stdin=subprocess.PIPE) as process:
-        for index in range(NAME_COUNT):
-            name = pad_to_block(b"samples/%0*d\0" % (NAME_BYTES, index))
-            process.stdin.write(name_header + name + member)
-        process.stdin.write(END_BLOCKS)
-    assert process.returncode == 0
+    def restore_archive(keyword):
+        directory = build_member(b"./", type=b"5", mode=0o755)
+        write_file(archive, build_records(**{keyword: names}) + directory + END_BLOCKS)
+        config = f"--config={cluster.directory}/mount.toml"
+        return run_command(BINARY, "import", config, "--incremental", archive, "/restored")
 
-    restore = f"{BINARY} import {config} --incremental - /restored"
-    exit_status, output = run_command(
-        f"{export} --since {scratch}/manifest | {restore}", timeout=600
-    )
-    log(output)
-    if exit_status:
+    exit_status, output = restore_archive("GNU.dumpdir")
+    if exit_status or os.listdir(root) != [last_name]:
         return f"the restore exited with {exit_status}: {output[:300]}"
+    if not IS_CONTROL and "the limit is" not in (output := restore_archive("comment")[1]):
+        return f"a comment of {len(names)} bytes gave: {output[:300]}"
 
 
-run_scenario(check_cluster, nodes=5, mounts=1, shards=1, metadata_drive_size="2GiB", timeout=1000)
+run_scenario(check_cluster, nodes=5, mounts=1)

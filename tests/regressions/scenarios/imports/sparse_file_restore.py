@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K641
 """The restore of an export must cost time and space for a sparse file's data, not for its holes.
 
@@ -51,6 +50,17 @@ def check_restores(cluster):
                     assert os.pread(file.fileno(), 4 * KIB, offset) == generate_bytes(
                         offset, 4 * KIB
                     )
+            # The repetition compares the file, and the last import reads a sparse local one.
+            local = f"{cluster.scratch_directory}/{name}"
+            os.mkdir(local)
+            check_command("tar", "-xpf", archive, "-C", local)
+            for path, suffix, expected in (archive, "restored", 0), (local, "local", 1):
+                output = check_command(
+                    BINARY, "import", "--config", config, path, f"/{name}-{suffix}"
+                )
+                used_bytes = os.stat(f"{mount}/{name}-{suffix}/file").st_blocks * 512
+                if f"Copied {expected} " not in output or used_bytes != len(offsets) * 4 * KIB:
+                    violations.append(f"{path}: {used_bytes} bytes are allocated after {output}")
     return violations
 
 

@@ -30,7 +30,7 @@ use shinglefs_session::{Leases, Sessions};
 pub use activity::{ActivityRecorder, CompletedFlush};
 pub use copies::CopyMode;
 pub use file::File;
-pub use locks::{ExclusiveLock, LockRequest};
+pub use locks::{ExclusiveLock, LockRequest, LockSet};
 pub use mmap::{ChangeKind, PAGE_BYTES, RangeChange, RecordSeal, SpillFile};
 pub use namespace::NewInode;
 pub use namespace::directory::Directory;

@@ -16,7 +16,7 @@ const VALIDITY_MARGIN: Duration = MAX_MUTATION_DELAY.saturating_mul(2);
 pub struct ExclusiveLock {
     sessions: Sessions,
     inode: InodeId,
-    session: SessionId,
+    pub(super) session: SessionId,
     /// It identifies the lock to a successor.
     pub(crate) file_id: u64,
     is_released: AtomicBool,
@@ -51,12 +51,16 @@ impl ExclusiveLock {
 
     /// Is pending while the lock's session may expire within [`VALIDITY_MARGIN`], and fails once it has ended.
     pub fn poll_validity(&self) -> Poll<Result<()>> {
+        match self.is_released() {
+            true => Poll::Ready(Ok(())),
+            false => self.poll_session(),
+        }
+    }
+
+    /// Does the same also for a released lock.
+    pub(super) fn poll_session(&self) -> Poll<Result<()>> {
         let (shard, session) = (self.inode.shard(), self.session);
-        if self.is_released()
-            || self
-                .sessions
-                .is_current_for(shard, session, VALIDITY_MARGIN)
-        {
+        if (self.sessions).is_current_for(shard, session, VALIDITY_MARGIN) {
             Poll::Ready(Ok(()))
         } else if self.sessions.has_ended(shard, session) {
             Poll::Ready(Err(Error::SessionExpired { session }))

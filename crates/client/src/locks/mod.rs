@@ -9,6 +9,7 @@
 //!   fails until the inode's last handle is closed.
 
 mod exclusive_locks;
+mod lock_set;
 pub(crate) mod records;
 mod requests;
 pub(crate) mod state;
@@ -30,6 +31,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
 
 pub use exclusive_locks::ExclusiveLock;
+pub use lock_set::LockSet;
 pub use requests::LockRequest;
 
 use crate::locks::state::{HeldLocks, Holder, OwnerKey};
@@ -134,20 +136,27 @@ impl HeldLocks {
             .collect()
     }
 
-    /// Returns the requests that release the ranges of the handle `file_id`.
+    /// Returns the requests that release the ranges of the handle `file_id`. One covers all that no range of
+    /// the same owner through another handle separates.
     fn list_handle_unlocks(&self, file_id: u64) -> Vec<FileLock> {
-        let list_unlocks =
-            |(key, ranges): (&OwnerKey, &Holder)| {
-                let ranges = ranges.iter().filter(|(_, state)| state.1 == file_id);
-                Vec::from_iter(ranges.map(|(range, _)| {
-                    create_range_request(*key, LockMode::Unlocked, range.clone())
-                }))
-            };
+        let list_unlocks = |(key, ranges): (&OwnerKey, &Holder)| {
+            let ranges = Vec::from_iter(ranges.iter());
+            let runs = ranges.split(|(_, state)| state.1 != file_id);
+            Vec::from_iter(runs.filter_map(|run| {
+                let range = *run.first()?.0.start()..=*run.last()?.0.end();
+                Some(create_range_request(*key, LockMode::Unlocked, range))
+            }))
+        };
         self.holders.iter().flat_map(list_unlocks).collect()
     }
 }
 
 impl Client {
+    /// Call it after a [`LockSet`] has grown, so that a successor knows which lock reports a lost write.
+    pub fn record_required_locks(&self) {
+        self.state.pipeline.record_required_locks();
+    }
+
     /// Makes the next read of `inode` fetch its extents, which a change with an unknown outcome may have replaced.
     pub fn invalidate_extents(&self, inode: InodeId) {
         if let Some(inode) = self.find_open_inode(inode) {
@@ -370,9 +379,9 @@ impl File {
         held.exclusive_locks.get(&(key, self.id)).cloned()
     }
 
-    /// Until the result is dropped, the writes and stores to this file commit only if `lock` is not lost.
-    pub fn require_lock(&self, lock: Arc<ExclusiveLock>) -> LockRequirement {
-        self.inode.buffer.require_lock(lock)
+    /// Until the result is dropped, the writes and stores to this file commit only if none of `locks` is lost.
+    pub fn require_locks(&self, locks: Arc<LockSet>) -> LockRequirement {
+        self.inode.buffer.require_locks(locks)
     }
 
     /// Whether this mount holds a lock on the inode under a session that may have expired.
@@ -537,6 +546,18 @@ mod tests {
         let list_requests = |mode| held.list_undo_requests(&create_lock(mode, 2, 29));
         assert_eq!(list_requests(LockMode::Exclusive), expected);
         assert_eq!(list_requests(LockMode::Shared), expected[1..]);
+    }
+
+    #[test]
+    fn close_releases_consecutive_ranges_of_its_handle_with_one_request() {
+        let mut held = HeldLocks::default();
+        for index in 0..100 {
+            let lock = create_lock(LockMode::Exclusive, 2 * index, 2 * index);
+            held.apply_lock(&lock, 1 + u64::from(index == 50), SessionId(3));
+        }
+        let expected =
+            [(0, 98), (102, 198)].map(|(first, last)| create_lock(LockMode::Unlocked, first, last));
+        assert_eq!(held.list_handle_unlocks(1), expected);
     }
 
     #[test]

@@ -72,7 +72,6 @@ pub(super) struct WriteRecord {
     details_record: Record,
     requirements_record: Record,
     drops: Option<(RecordedDrops, DropDetails)>,
-    lock_file_ids: Range<u64>,
     range: Range<u64>,
     appended_bytes: u64,
     /// The counts of commits and refusals when `range` was last computed.
@@ -96,18 +95,18 @@ fn set_range(record: &Record, range: &Range<u64>) {
 }
 
 impl WriteRecord {
-    pub fn add_required_lock(&mut self, store: &RecordStore, inode: InodeId, file_id: u64) {
-        if !self.requirements_record.is_present() {
+    /// `file_ids` cover the handles of the exclusive locks on which the buffered writes depend.
+    pub fn set_required_locks(
+        &mut self,
+        store: &RecordStore,
+        inode: InodeId,
+        file_ids: impl IntoIterator<Item = Range<u64>>,
+    ) {
+        let file_ids = file_ids.into_iter().fold(0..0, cover_ranges);
+        if !file_ids.is_empty() && !self.requirements_record.is_present() {
             store.set_value(&mut self.requirements_record, &RecordedRequirements(inode));
         }
-        self.lock_file_ids = cover_ranges(self.lock_file_ids.clone(), file_id..file_id + 1);
-        set_range(&self.requirements_record, &self.lock_file_ids);
-    }
-
-    /// Each of `file_ids` has been added.
-    pub fn set_required_locks(&mut self, file_ids: impl Iterator<Item = u64>) {
-        self.lock_file_ids = file_ids.map(|id| id..id + 1).fold(0..0, cover_ranges);
-        set_range(&self.requirements_record, &self.lock_file_ids);
+        set_range(&self.requirements_record, &file_ids);
     }
 
     /// Call it before [`Self::add_write`].
@@ -312,7 +311,7 @@ mod tests {
         state.record.create_record(&store, INODE);
         assert_eq!(read_drops(&file), None);
         state.record.add_write(WritePosition::At(100), 10);
-        state.record.add_required_lock(&store, INODE, 4);
+        state.record.set_required_locks(&store, INODE, Some(4..5));
         state.record.add_write(WritePosition::At(50), 10);
         state.record.add_write(WritePosition::Append, 3);
         let (drops, details) = read_drops(&file).unwrap();

@@ -1,4 +1,4 @@
-//! Ties a file's buffered writes to the exclusive locks, on any file, that their writers have held.
+//! Ties a file's buffered writes to the exclusive locks, on any file, that their writers hold before their commit.
 //!
 //! Invariant: no commit is sent while such a lock is in doubt. Its loss drops the buffered writes, and
 //! its release follows their commit, or reports their drop.
@@ -6,38 +6,43 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use shinglefs_protocol::Result;
+use shinglefs_protocol::{InodeId, Result};
 
 use super::dropped_writes::DroppedWrites;
 use super::file_state::FileState;
 use super::{FileBuffer, WritePipeline};
-use crate::ExclusiveLock;
+use crate::{ExclusiveLock, LockSet, RecordStore};
 
-/// The writes that are buffered while it exists depend on its lock.
+/// The writes that are buffered while it exists depend on its locks, also on those that are added later.
 #[derive(Clone)]
 pub struct LockRequirement {
-    lock: Arc<ExclusiveLock>,
+    locks: Arc<LockSet>,
     /// Each write in progress has a reference.
     references: Arc<()>,
+    /// The chunks of its writes precede this one. `None` while a write may be in progress.
+    end_sequence: Option<u64>,
 }
 
 impl FileBuffer {
-    pub(crate) fn require_lock(&self, lock: Arc<ExclusiveLock>) -> LockRequirement {
-        let (store, inode) = (&self.0.shard.context.records, self.0.inode);
+    pub(crate) fn require_locks(&self, locks: Arc<LockSet>) -> LockRequirement {
         self.access_file(|file| {
-            file.record.add_required_lock(store, inode, lock.file_id);
-            let entry = file.required_locks.entry(Arc::as_ptr(&lock).addr());
-            let create_requirement = || LockRequirement {
-                lock,
+            let entry = file.required_locks.entry(Arc::as_ptr(&locks).addr());
+            let requirement = entry.or_insert_with(|| LockRequirement {
+                locks,
                 references: Arc::default(),
-            };
-            entry.or_insert_with(create_requirement).clone()
+                end_sequence: None,
+            });
+            requirement.end_sequence = None;
+            let requirement = requirement.clone();
+            file.record_required_locks(&self.0.shard.context.records, self.0.inode);
+            requirement
         })
     }
 
     fn requires_any_lock(&self, locks: &[Arc<ExclusiveLock>]) -> bool {
         self.access_file(|file| {
-            (locks.iter()).any(|lock| file.required_locks.contains_key(&Arc::as_ptr(lock).addr()))
+            let mut sets = file.required_locks.values().map(|required| &required.locks);
+            sets.any(|set| locks.iter().any(|lock| set.has_lock(lock)))
         })
     }
 
@@ -50,6 +55,11 @@ impl FileBuffer {
 }
 
 impl WritePipeline {
+    pub(crate) fn record_required_locks(&self) {
+        let buffers = self.shards.buffers.lock();
+        (buffers.values()).for_each(|(shard, _)| shard.record_required_locks());
+    }
+
     /// Fails if a file lacks writes that have depended on any of `locks`. After a check that `is_final`, those
     /// writes no longer do.
     pub(crate) async fn check_dependent_writes(
@@ -85,27 +95,34 @@ impl WritePipeline {
 pub(super) fn poll_requirements<'a>(
     requirements: impl IntoIterator<Item = &'a LockRequirement>,
 ) -> Poll<Result<()>> {
-    let mut states = (requirements.into_iter()).map(|required| required.lock.poll_validity());
+    let mut states = (requirements.into_iter()).map(|required| required.locks.poll_validity());
     (states.find(|state| *state != Poll::Ready(Ok(())))).unwrap_or(Poll::Ready(Ok(())))
 }
 
 impl FileState {
-    /// Call it before a write is pushed.
+    /// Forgets the locks of committed writes. Call it before a write is pushed.
     pub(super) fn remove_unused_locks(&mut self) {
-        let has_writes = !self.is_clean() || self.refused_stores.check_empty().is_err();
+        let (first_sequence, end_sequence) = (self.first_sequence(), self.get_end_sequence());
+        // A refused store is pushed again, as a later chunk.
+        let has_refused_stores = !self.refused_stores.is_empty();
         self.required_locks.retain(|_, requirement| {
-            !requirement.lock.is_released()
-                && (has_writes || Arc::strong_count(&requirement.references) > 1)
+            if has_refused_stores || Arc::strong_count(&requirement.references) > 1 {
+                requirement.end_sequence = None;
+                return true;
+            }
+            first_sequence < *requirement.end_sequence.get_or_insert(end_sequence)
         });
-        let requirements = self.required_locks.values();
-        (self.record).set_required_locks(requirements.map(|required| required.lock.file_id));
+    }
+
+    pub(super) fn record_required_locks(&mut self, store: &RecordStore, inode: InodeId) {
+        let sets = self.required_locks.values().map(|required| &required.locks);
+        (self.record).set_required_locks(store, inode, sets.map(|set| set.get_file_id_range()));
     }
 
     /// Call it before a drop is recorded.
     pub(super) fn record_dependent_drop(&mut self) {
-        let locks = self.required_locks.values().map(|required| &required.lock);
-        let file_ids = (locks.filter(|lock| !lock.is_released())).map(|lock| lock.file_id);
-        self.dropped_writes.add_lock_file_ids(file_ids);
+        let sets = self.required_locks.values().map(|required| &required.locks);
+        (self.dropped_writes).add_lock_file_ids(sets.flat_map(|set| set.list_file_ids()));
     }
 
     /// Returns whether a commit may begin.

@@ -153,6 +153,17 @@ impl ShardBuffer {
         self.state.lock().incomplete_inodes.clone()
     }
 
+    pub(super) fn record_required_locks(&self) {
+        let state = &mut *self.state.lock();
+        for inode in &state.dirty_inodes {
+            let file = state
+                .files
+                .get_mut(inode)
+                .expect("a dirty file has a state");
+            file.record_required_locks(&self.context.records, *inode);
+        }
+    }
+
     /// Runs `push` unless the handle has a sticky error. Wakes the task only if it may have work.
     pub(super) fn write_file(
         &self,
@@ -170,6 +181,7 @@ impl ShardBuffer {
         file.known_version = (file.known_version).max(handle.known_version.load(Ordering::Relaxed));
         let previous_bytes = count_bulk_bytes(file, parameters);
         file.remove_unused_locks();
+        file.record_required_locks(&self.context.records, inode);
         file.record.create_record(&self.context.records, inode);
         push(file);
         state.bulk_bytes += count_bulk_bytes(file, parameters).saturating_sub(previous_bytes);

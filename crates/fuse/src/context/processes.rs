@@ -22,7 +22,7 @@ const SCAN_TIMEOUT: Duration = Duration::from_secs(2);
 pub type ProcessIds = Arc<[i32]>;
 
 /// A process, as far as the mount can identify it.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Process {
     pub uid: u32,
     /// `None` stands for all unknown processes of the user.

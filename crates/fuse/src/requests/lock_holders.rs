@@ -5,6 +5,8 @@
 //! fails until the holder closes the locked file. The commits of its buffered writes and stores wait and
 //! fail in the same way.
 
+mod writer_locks;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -15,7 +17,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use shinglefs_client::{Client, ExclusiveLock, LockRequirement, Record, RecordKind, RecordValue};
+use shinglefs_client::{
+    Client, ExclusiveLock, LockRequirement, LockSet, Record, RecordKind, RecordValue,
+};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{FileLock, LockMode};
 use tokio::time::{Instant, sleep};
@@ -29,6 +33,7 @@ use crate::convert::RequestResult;
 use crate::expiring_map::ExpiringMap;
 use crate::requests::files::FileHandles;
 use crate::requests::open_file::OpenFile;
+use writer_locks::WriterLocks;
 
 /// A mount doubts a session well over this long before its shard can grant its locks again.
 const CONFIRMATION_TTL: Duration = Duration::from_millis(2);
@@ -42,6 +47,8 @@ type HandleSet = BTreeSet<(InodeId, u64)>;
 /// Those who hold an exclusive lock.
 struct Holder {
     lock: Arc<ExclusiveLock>,
+    /// It has only `lock`.
+    set: Arc<LockSet>,
     identity: HolderIdentity,
     record: Record,
 }
@@ -82,6 +89,7 @@ impl std::ops::Deref for Holder {
 #[derive(Default)]
 struct State {
     holders: Vec<Holder>,
+    writer_locks: WriterLocks,
     /// By the handle through which any lock has been taken.
     cache_tasks: BTreeMap<u64, AbortOnDropHandle<()>>,
     /// By inode and mappable handle: its opener, and then the processes that have filled pages.
@@ -103,13 +111,24 @@ fn is_valid(lock: &ExclusiveLock) -> bool {
 }
 
 impl Holder {
+    fn new(lock: Arc<ExclusiveLock>, identity: HolderIdentity, record: Record) -> Self {
+        let set = Arc::new(LockSet::default());
+        set.add_lock(&lock);
+        Self {
+            lock,
+            set,
+            identity,
+            record,
+        }
+    }
+
     fn may_share_mappings(&self, process: &Process) -> bool {
         (process.ids.as_ref()).is_some_and(|ids| self.fork_parent_ids.contains(&ids[0]))
     }
 
     fn may_map_file(&self, inode: InodeId, state: &State) -> bool {
         let mut handles = self.inherited_handles.range((inode, 0)..=(inode, u64::MAX));
-        !self.lock.is_released() && handles.any(|key| state.mappers.contains_key(key))
+        handles.any(|key| state.mappers.contains_key(key))
     }
 
     /// Whether a process of `uid` may be one that has taken the lock, or descend from it. A process can
@@ -204,11 +223,9 @@ impl LockHolders {
     pub fn adopt_holder(&self, open: &OpenFile, identity: HolderIdentity) {
         if let Some(lock) = open.file.find_exclusive_lock(&identity.request) {
             let record = self.client.records().add_record(&identity, [0; 3]);
-            self.state.lock().holders.push(Holder {
-                lock,
-                identity,
-                record,
-            });
+            let (holder, mut state) = (Holder::new(lock, identity, record), self.state.lock());
+            (state.writer_locks).add_lock(&holder.lock, |process| holder.is_related_to(process));
+            state.holders.push(holder);
         }
     }
 
@@ -233,7 +250,12 @@ impl LockHolders {
             .unwrap_or_default();
         let process_ids = [ids.first(), open.opener_process_id.get()];
         let fork_parent_ids = list_fork_parents(&ids);
-        let holders = &mut self.state.lock().holders;
+        let mut state = self.state.lock();
+        let State {
+            holders,
+            writer_locks,
+            ..
+        } = &mut *state;
         holders.retain(|holder| !holder.lock.is_released());
         let index = (holders.iter()).position(|holder| Arc::ptr_eq(&holder.lock, &lock));
         let index = index.unwrap_or_else(|| {
@@ -248,12 +270,7 @@ impl LockHolders {
                 fork_parent_ids: BTreeSet::new(),
                 inherited_handles: HandleSet::new(),
             };
-            let record = Record::default();
-            holders.push(Holder {
-                lock,
-                identity,
-                record,
-            });
+            holders.push(Holder::new(lock.clone(), identity, Record::default()));
             holders.len() - 1
         });
         let Holder {
@@ -267,6 +284,9 @@ impl LockHolders {
         identity.has_unknown_process |= process_ids.contains(&None);
         identity.uids.insert(sender.uid);
         self.client.records().set_value(record, identity);
+        writer_locks.add_lock(&lock, |process| holders[index].is_related_to(process));
+        drop(state);
+        self.client.record_required_locks();
     }
 
     pub fn record_opener(&self, open: &OpenFile, sender: RequestContext) {
@@ -303,7 +323,15 @@ impl LockHolders {
         let (mut state, handle) = (self.state.lock(), open.file.id());
         state.mappers.remove(&(open.cache.inode, handle));
         if state.cache_tasks.remove(&handle).is_some() {
-            state.holders.retain(|holder| holder.handle != handle);
+            let State {
+                holders,
+                writer_locks,
+                ..
+            } = &mut *state;
+            let closed = holders.extract_if(.., |holder| holder.handle == handle);
+            for holder in closed.filter(|holder| !holder.lock.is_released()) {
+                writer_locks.remove_lock(&holder.lock);
+            }
         }
     }
 
@@ -313,26 +341,68 @@ impl LockHolders {
         (holders.iter()).any(|holder| holder.handle == handle && !is_valid(&holder.lock))
     }
 
+    /// Returns the set of the locks to whose holders `process` is related, and the processes whose descriptors
+    /// can give it a further lock.
+    fn get_writer_locks<'a>(&self, process: &'a Process) -> (Arc<LockSet>, &'a [i32]) {
+        let (set, has_other_locks) = {
+            let State {
+                holders,
+                writer_locks,
+                ..
+            } = &mut *self.state.lock();
+            let locks =
+                (holders.iter()).map(|holder| (&holder.lock, holder.is_related_to(process)));
+            writer_locks.get_set(process, locks)
+        };
+        match has_other_locks {
+            true => (set, self.list_scan_targets(process)),
+            false => (set, &[]),
+        }
+    }
+
+    /// Lists the sets of the locks that `process` holds only through a descriptor.
+    fn list_inherited_sets(
+        &self, process: &Process, files: &[InheritedFiles],
+    ) -> Vec<Arc<LockSet>> {
+        match files {
+            [] => Vec::new(),
+            _ => self.list_holder_sets(|holder, _| {
+                holder.may_be_inherited_by(process, files) && !holder.is_related_to(process)
+            }),
+        }
+    }
+
+    fn list_holder_sets(&self, is_listed: impl Fn(&Holder, &State) -> bool) -> Vec<Arc<LockSet>> {
+        let state = self.state.lock();
+        let holders = (state.holders.iter())
+            .filter(|holder| !holder.lock.is_released() && is_listed(holder, &state));
+        holders.map(|holder| holder.set.clone()).collect()
+    }
+
     /// Does what [`Fence::require_locks`] does. Returns `None` if that or the write would have to wait.
     pub fn try_require_locks(
         &self, open: &OpenFile, sender: RequestContext,
     ) -> Option<Vec<LockRequirement>> {
-        if !self.has_holders() {
-            return Some(Vec::new());
-        }
-        let locks = self.try_list_locks(&self.processes.identify_process(sender))?;
-        let require_lock = |lock| open.file.require_lock(lock);
-        (locks.iter().all(|lock| is_valid(lock)))
-            .then(|| locks.into_iter().map(require_lock).collect())
+        let process = self.processes.identify_process(sender);
+        let (set, ids) = self.get_writer_locks(&process);
+        let inherited_files: Vec<_> = (0..ids.len())
+            .map(|index| self.processes.find_inherited_files(&ids[index..]))
+            .collect::<Option<_>>()?;
+        let mut sets = self.list_inherited_sets(&process, &inherited_files);
+        sets.push(set);
+        (sets
+            .iter()
+            .all(|set| set.poll_validity() == Poll::Ready(Ok(()))))
+        .then(|| Vec::from_iter(sets.into_iter().map(|set| open.file.require_locks(set))))
     }
 
     async fn require_locks(
         &self, open: &OpenFile, sender: Option<RequestContext>, files: &FileHandles,
     ) -> Vec<LockRequirement> {
-        let (mut requirements, inode) = (Vec::new(), open.cache.inode);
+        let (mut sets, inode) = (Vec::new(), open.cache.inode);
         let processes = match sender {
-            _ if !self.has_holders() => Vec::new(),
             Some(sender) => vec![self.processes.identify_process(sender)],
+            None if !self.has_holders() => Vec::new(),
             None => (self
                 .state
                 .lock()
@@ -341,24 +411,19 @@ impl LockHolders {
             .flat_map(|(_, mappers)| mappers.clone())
             .collect(),
         };
-        for process in processes {
-            let mut locks = Box::pin(self.list_locks(&process, files)).await;
-            if sender.is_none() {
-                let holders = &self.state.lock().holders;
-                let children = holders
-                    .iter()
-                    .filter(|holder| holder.may_share_mappings(&process));
-                locks.extend(children.map(|holder| holder.lock.clone()));
-            }
-            requirements.extend(locks.into_iter().map(|lock| open.file.require_lock(lock)));
+        for process in &processes {
+            let (set, ids) = self.get_writer_locks(process);
+            let inherited_files = Box::pin(self.scan_inherited_files(ids, files)).await;
+            sets.extend(self.list_inherited_sets(process, &inherited_files));
+            sets.push(set);
         }
         if sender.is_none() {
-            let state = self.state.lock();
-            let mappers =
-                (state.holders.iter()).filter(|holder| holder.may_map_file(inode, &state));
-            requirements.extend(mappers.map(|holder| open.file.require_lock(holder.lock.clone())));
+            sets.extend(self.list_holder_sets(|holder, state| {
+                (processes.iter()).any(|process| holder.may_share_mappings(process))
+                    || holder.may_map_file(inode, state)
+            }));
         }
-        requirements
+        Vec::from_iter(sets.into_iter().map(|set| open.file.require_locks(set)))
     }
 
     /// Waits until the exclusive locks of `sender` are certain, and returns them.
@@ -403,32 +468,20 @@ impl LockHolders {
         }
     }
 
-    /// Returns `None` if that needs a scan of descriptors.
-    fn try_list_locks(&self, process: &Process) -> Option<Vec<Arc<ExclusiveLock>>> {
-        let ids = self.list_scan_targets(process);
-        let inherited_files: Vec<_> = (0..ids.len())
-            .map(|index| self.processes.find_inherited_files(&ids[index..]))
-            .collect::<Option<_>>()?;
-        Some(self.select_locks(process, &inherited_files))
+    async fn scan_inherited_files(&self, ids: &[i32], files: &FileHandles) -> Vec<InheritedFiles> {
+        let mut inherited_files = Vec::new();
+        for index in 0..ids.len() {
+            let scan = self.processes.list_inherited_files(&ids[index..], files);
+            inherited_files.push(scan.await);
+        }
+        inherited_files
     }
 
     async fn list_locks(&self, process: &Process, files: &FileHandles) -> Vec<Arc<ExclusiveLock>> {
-        let (ids, mut inherited_files) = (self.list_scan_targets(process), Vec::new());
-        for index in 0..ids.len() {
-            inherited_files.push(
-                self.processes
-                    .list_inherited_files(&ids[index..], files)
-                    .await,
-            );
-        }
-        self.select_locks(process, &inherited_files)
-    }
-
-    fn select_locks(
-        &self, process: &Process, inherited_files: &[InheritedFiles],
-    ) -> Vec<Arc<ExclusiveLock>> {
+        let ids = self.list_scan_targets(process);
+        let inherited_files = self.scan_inherited_files(ids, files).await;
         let is_holder = |holder: &&Holder| {
-            holder.is_related_to(process) || holder.may_be_inherited_by(process, inherited_files)
+            holder.is_related_to(process) || holder.may_be_inherited_by(process, &inherited_files)
         };
         (self.state.lock().holders.iter().filter(is_holder))
             .map(|holder| holder.lock.clone())

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K692
 """After the last close of a descriptor with 4,096 OFD locks has returned, another mount's
 non-blocking lock is refused for seconds. The documented limit is 8,192 locks. No fault is injected.

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K691
 """One process locks many files exclusively, and then writes one byte to each. The mount's memory
 and time grow with the square of their number. No fault is injected.

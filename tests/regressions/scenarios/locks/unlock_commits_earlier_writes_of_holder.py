@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K615
 """The release of an exclusive lock commits its holder's writes to other files.
 

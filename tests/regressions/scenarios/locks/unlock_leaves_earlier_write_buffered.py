@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K615
 """An exclusive unlock commits its holder's writes to other files.
 

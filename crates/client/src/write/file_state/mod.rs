@@ -51,7 +51,7 @@ pub(super) struct FileState {
     /// Whether a caller without `CAP_FSETID` has written since the file was last clean.
     has_unprivileged_write: bool,
     pub(super) required_session: Option<SessionId>,
-    /// By the address of their lock.
+    /// By the address of their set of locks.
     pub(super) required_locks: BTreeMap<usize, LockRequirement>,
     pub(super) leases: Option<Box<FileLeases>>,
     /// The truncations in progress, during which the kernel writes back no page.
@@ -335,6 +335,11 @@ impl FileState {
 
     pub(super) fn first_sequence(&self) -> u64 {
         self.first_sequence
+    }
+
+    /// Returns the sequence number after that of each buffered write.
+    pub(super) fn get_end_sequence(&self) -> u64 {
+        self.first_sequence + self.chunks.len() as u64 + u64::from(self.tail.is_some())
     }
 
     pub(super) fn has_committing_chunks(&self) -> bool {

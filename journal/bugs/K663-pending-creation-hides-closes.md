@@ -25,4 +25,4 @@ The new field needs protocol version 10. Under version 9 the answer ends the han
 
 ## Tests
 
-`quotas/create_at_inode_quota_hangs`, `waits::creation_at_inode_quota_learns_of_closes_of_later_files`, and the unit tests of both handle tables.
+`quotas/create_at_inode_quota_hangs`, `waits::creation_that_waits_for_its_quota_hides_no_later_close`, and the unit tests of both handle tables.

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use shinglefs_client::{Access, Client, File, WritePosition};
 use shinglefs_protocol::file::{FileKind, SetAttributes};
 use shinglefs_protocol::quota::Amount;
-use shinglefs_protocol::{Error, FileError, InodeId, Result};
-use shinglefs_sim::files::{create_path, describe_inode, find_inode, read_file};
+use shinglefs_protocol::{InodeId, Result};
+use shinglefs_sim::files::{create_path, describe_inode, read_file};
 use shinglefs_sim::{Cluster, ClusterOptions, set_tree_quota};
 
 use crate::fixture::measure_duration;
@@ -121,44 +121,42 @@ fn truncations_of_files_of_isolated_mount_delay_no_other_call() {
 }
 
 #[test]
-fn creation_at_inode_quota_learns_of_closes_of_later_files() {
+fn creation_that_waits_for_its_quota_hides_no_later_close() {
     let mut cluster = start_cluster(6);
-    let directory = cluster.run_on_client(0, async |client| {
-        let path = create_path(InodeId::ROOT, "team");
-        client
-            .create_directory(describe_inode(&path))
-            .await
-            .unwrap();
-        find_inode(&client, &path).await.unwrap().unwrap()
+    let limits = [("inodes", u64::MAX, 2), ("bytes", 1000, u64::MAX)];
+    let [full_directory, directory] = limits.map(|(name, bytes, inode_count)| {
+        let directory = cluster.run_on_client(0, async move |client| {
+            let new_inode = describe_inode(&create_path(InodeId::ROOT, name));
+            client.create_directory(new_inode).await.unwrap().inode
+        });
+        cluster.run_on_admin(async move |auditor| {
+            let limit = Amount { bytes, inode_count };
+            set_tree_quota(&auditor.cluster, directory, limit)
+                .await
+                .unwrap()
+        });
+        directory
     });
-    cluster.run_on_admin(async move |auditor| {
-        let limit = Amount {
-            inode_count: 5,
-            ..Amount::UNLIMITED
-        };
-        set_tree_quota(&auditor.cluster, directory, limit)
-            .await
-            .unwrap()
+    let create_unnamed_file = async |client: Client, directory| {
+        let new_inode = describe_inode(&create_path(directory, ""));
+        client.create_file(new_inode, Access::ReadWrite).await
+    };
+    let _file = cluster.run_on_client(1, move |client| create_unnamed_file(client, full_directory));
+    // Its holder never confirms that file.
+    cluster.run_on_client(1, async |client| {
+        client.set_handle_lister(|_| Box::pin(std::future::pending()))
     });
-    let results = cluster.run_on_client(0, async move |client| {
+    let creation = cluster.spawn_on_client(0, |client| create_unnamed_file(client, full_directory));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.run_on_client(0, async move |client| {
         client.set_handle_lister(|_| Box::pin(async { Vec::new() }));
-        let reopen_files = async |_| {
-            for _ in 0..6 {
-                let (start_time, path) = (tokio::time::Instant::now(), create_path(directory, ""));
-                let file = client
-                    .create_file(describe_inode(&path), Access::ReadWrite)
-                    .await?;
-                assert!(start_time.elapsed() < Duration::from_secs(4));
-                file.close().await?;
-            }
-            Ok::<_, Error>(())
-        };
-        join_all((0..4).map(reopen_files)).await
+        for _ in 0..3 {
+            let file = create_unnamed_file(client.clone(), directory)
+                .await
+                .unwrap();
+            assert_eq!(file.write(WritePosition::At(0), &[1; 1000]).await, Ok(()));
+            file.close().await.unwrap();
+        }
     });
-    for result in results {
-        assert!(
-            matches!(result, Ok(()) | Err(Error::File(FileError::QuotaExceeded))),
-            "{result:?}"
-        );
-    }
+    assert!(!creation.is_finished());
 }

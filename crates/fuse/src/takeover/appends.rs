@@ -55,7 +55,7 @@ impl OpenFile {
 pub async fn end_appends(services: &Services) {
     let mut files = Vec::from_iter(services.files.files.read().values().cloned());
     files.retain(|open| open.whole_appends.has_buffered_remainder());
-    let end_append = async |open: Arc<OpenFile>| {
+    let end_append = |open: Arc<OpenFile>| async move {
         let inode_lock = wait_for_call(&open.cache).await;
         open.end_append(|_| inode_lock.is_some());
     };

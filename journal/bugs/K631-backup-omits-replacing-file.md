@@ -26,4 +26,4 @@ A manifest of 7321e86e does not show which files were omitted, since any rename 
 
 ## Tests
 
-`exports/incremental_restore_loses_replaced_directory` and the seeded `exports/export_chains_converge_after_races`.
+`exports/incremental_restore_loses_replaced_directory` fails on 7321e86e. The seeded `exports/export_chains_converge_after_races` checks the invariant; on 7321e86e, three seeds showed the expanded holes of [K641](K641-import-expands-holes.md), but did not meet this race.

@@ -12,7 +12,7 @@ import os
 import stat
 import uuid
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -114,9 +114,13 @@ def _set_permissions(descriptor: int, source: os.stat_result, acl: bytes | None)
         _try_change_owner(descriptor, source.st_uid, -1)
 
 
-def _replace_file(descriptor: int, directory_descriptor: int, name: str) -> None:
+def _copy_permissions(descriptor: int, directory_descriptor: int, name: str) -> None:
     if permissions := _read_permissions(directory_descriptor, name):
         _set_permissions(descriptor, *permissions)
+
+
+def _replace_file(descriptor: int, directory_descriptor: int, name: str) -> None:
+    _copy_permissions(descriptor, directory_descriptor, name)
     temporary_name = f".{uuid.uuid4().hex}.tmp"
     try:
         _link_file(descriptor, directory_descriptor, temporary_name)
@@ -130,8 +134,7 @@ def _replace_file(descriptor: int, directory_descriptor: int, name: str) -> None
         raise
 
 
-@contextmanager
-def create_file(path: str | os.PathLike[str]) -> Iterator[BinaryIO]:
+def create_file(path: str | os.PathLike[str]) -> AbstractContextManager[BinaryIO]:
     """Yields a stream whose bytes replace `path`, atomically and durably, at the end of the block.
 
     After an exception in the block, a failed write, or the end of the process, `path` is unchanged
@@ -140,6 +143,14 @@ def create_file(path: str | os.PathLike[str]) -> Iterator[BinaryIO]:
     ACL, and its owner and group if the caller may set them. The caller may close the stream. The
     filesystem must support O_TMPFILE.
     """
+    return _create_file(path, may_replace=True, template_name=None)
+
+
+@contextmanager
+def _create_file(
+    path: str | os.PathLike[str], *, may_replace: bool, template_name: str | None
+) -> Iterator[BinaryIO]:
+    """The file gets the permissions of `template_name` in its directory, if that exists."""
     directory, name = Path(path).parent, Path(path).name
     with ExitStack() as stack:
         with _name_path_in_errors(path):
@@ -156,8 +167,12 @@ def create_file(path: str | os.PathLike[str]) -> Iterator[BinaryIO]:
         with _name_path_in_errors(path):
             if file.write_error:
                 raise file.write_error
+            if template_name:
+                _copy_permissions(descriptor, directory_descriptor, template_name)
             os.fsync(descriptor)
             try:
                 _link_file(descriptor, directory_descriptor, name)
             except FileExistsError:
+                if not may_replace:
+                    raise
                 _replace_file(descriptor, directory_descriptor, name)

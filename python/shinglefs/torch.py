@@ -1,32 +1,132 @@
-"""A storage writer for torch.distributed.checkpoint."""
+"""A storage writer for torch.distributed.checkpoint.
+
+Invariant: no save changes or removes a file that the metadata names. A save writes new data files,
+replaces the metadata with one rename, and only then removes the earlier data files.
+"""
 
 from __future__ import annotations
 
+import dataclasses
 import os
+import re
+import uuid
 from contextlib import AbstractContextManager
+from pathlib import Path
 from typing import IO, Any
 
-from torch.distributed.checkpoint import FileSystemWriter
+from torch.distributed.checkpoint import FileSystemWriter, Metadata, SavePlan, SavePlanner
 from torch.distributed.checkpoint.filesystem import FileSystem
+from torch.distributed.checkpoint.storage import WriteResult
+from torch.futures import Future
 
-from shinglefs import create_file
+from shinglefs import _create_file, create_file
 
 __all__ = ["CheckpointWriter"]
 
+_DATA_NAME = re.compile(r"__\d+_(?:[0-9a-f]{16}_)?\d+\.distcp")
+# A save without collectives has one for each rank.
+_METADATA_NAME = re.compile(r"(?:__\d+)?\.metadata")
+_GLOBAL_METADATA_NAME = ".metadata"
+
 
 class _AtomicFileSystem(FileSystem):  # type: ignore[misc]
+    # The earlier data file whose permissions the new ones get.
+    template_name: str | None = None
+
     def create_stream(
         self, path: str | os.PathLike[str], mode: str
     ) -> AbstractContextManager[IO[Any]]:
-        return create_file(path) if mode == "wb" else super().create_stream(path, mode)
+        if mode != "wb":
+            return super().create_stream(path, mode)  # type: ignore[no-any-return]
+        if _DATA_NAME.fullmatch(Path(path).name):
+            # A rank of an abandoned save may still be running.
+            return _create_file(path, may_replace=False, template_name=self.template_name)
+        return create_file(path)
+
+    def rm_file(self, path: str | os.PathLike[str]) -> None:
+        """Keeps the metadata until the rename that follows replaces it."""
+        if not _METADATA_NAME.fullmatch(Path(path).name):
+            super().rm_file(path)
+
+
+def _remove_files(directory: Path, names: set[str]) -> None:
+    if not names:
+        return
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        # Another filesystem could persist the removals before the rename of the metadata.
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+    for name in names:
+        (directory / name).unlink(missing_ok=True)
+
+
+def _list_names(directory: Path, *patterns: re.Pattern[str]) -> set[str]:
+    names = (path.name for path in directory.iterdir())
+    return {name for name in names if any(pattern.fullmatch(name) for pattern in patterns)}
 
 
 class CheckpointWriter(FileSystemWriter):  # type: ignore[misc]
     """Writes each file with `shinglefs.create_file`.
 
     It has the parameters and the format of FileSystemWriter, so the default reader loads its files.
+    After a failed save, the directory has its earlier checkpoint or the whole new one.
     """
 
     def __init__(self, path: str | os.PathLike[str], *arguments: Any, **options: Any) -> None:  # noqa: ANN401
         super().__init__(path, *arguments, **options)
         self.fs = _AtomicFileSystem()
+
+    def prepare_global_plan(self, plans: list[SavePlan]) -> list[SavePlan]:
+        """Removes the data files of failed saves."""
+        directory = Path(self.path)
+        if self.use_collectives:
+            names = _list_names(directory, _DATA_NAME, _METADATA_NAME)
+            for name in list(filter(_METADATA_NAME.fullmatch, names)):
+                # A search runs no code of the pickle, unlike a load.
+                text = (directory / name).read_bytes().decode("latin-1")
+                names -= {name, *_DATA_NAME.findall(text)}
+            _remove_files(directory, names)
+        elif any((directory / f"{name}.metadata").exists() for name in ("", f"__{self.rank}")):
+            raise FileExistsError(
+                f"{directory} has a checkpoint, and a save with use_collectives=False cannot "
+                "replace it atomically; save to a new directory"
+            )
+        return super().prepare_global_plan(plans)  # type: ignore[no-any-return]
+
+    def write_data(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:
+        """Chooses the names here, because a planner's cache would repeat those of a global plan."""
+        directory, prefix = Path(self.path), plan.storage_data.prefix
+        self.fs.template_name = None
+        if any(
+            (directory / name).exists() for name in (_GLOBAL_METADATA_NAME, f"{prefix}0.distcp")
+        ):
+            names = _list_names(directory, _DATA_NAME)
+            self.fs.template_name = max(
+                names, key=lambda name: name.startswith(prefix), default=None
+            )
+            prefix += f"{uuid.uuid4().hex[-16:]}_"
+        storage_data = dataclasses.replace(plan.storage_data, prefix=prefix)
+        results = super().write_data(dataclasses.replace(plan, storage_data=storage_data), planner)
+        # PyTorch 2.10 only prints the exception of a thread.
+        if (written_count := len(results.wait())) < len(plan.items):
+            raise RuntimeError(
+                f"a thread has failed after {written_count} of {len(plan.items)} items were "
+                f"written to {directory}"
+            )
+        return results
+
+    def finish(self, metadata: Metadata, results: list[list[WriteResult]]) -> None:
+        if not self.use_collectives:
+            super().finish(metadata, results)
+            return
+        directory = Path(self.path)
+        names = _list_names(directory, _DATA_NAME, _METADATA_NAME) - {_GLOBAL_METADATA_NAME}
+        new_names = {result.storage_data.relative_path for rank in results for result in rank}
+        if missing_names := new_names - names:
+            raise FileNotFoundError(
+                f"{directory} lacks {min(missing_names)}, which a concurrent save may have removed"
+            )
+        super().finish(metadata, results)
+        _remove_files(directory, names - new_names)

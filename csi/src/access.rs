@@ -34,9 +34,10 @@ pub fn parse_access(access: &VolumeAccess) -> Result<MountAttrFlags, Status> {
             "noexec" => attributes |= MountAttrFlags::MOUNT_ATTR_NOEXEC,
             "rw" | "nosuid" | "nodev" | "noatime" | "defaults" => {}
             _ => {
+                // The specification forbids showing `flag`, which may be a secret.
                 let expected = "ro, rw, noexec, nosuid, nodev or noatime";
                 return Err(Status::invalid_argument(format!(
-                    "mount option {flag:?} is unknown, expected {expected}"
+                    "a mount option is unknown, expected {expected}"
                 )));
             }
         }

@@ -7,9 +7,8 @@ use std::process::Command;
 use std::sync::Arc;
 
 use rustix::fs::{Gid, Mode, Uid};
-use rustix::io::Errno;
 use serde::Deserialize;
-use tonic::{Code, Request, Status};
+use tonic::{Request, Status};
 
 use crate::Reply;
 use crate::access::parse_access;
@@ -18,6 +17,7 @@ use crate::messages::{
     Capabilities, CapacityRange, Confirmation, CreatedVolume, Creation, Deletion, Empty,
     ExpandedVolume, Expansion, Validation, ValidationResult, Volume,
 };
+use crate::records::{UNKNOWN_PARAMETERS, VolumeRecords};
 use crate::volumes::{Volumes, describe_error, parse_volume_id, require_field};
 
 const CREATE_DELETE_VOLUME: i32 = 1;
@@ -156,20 +156,79 @@ impl ControllerService {
         self.run_program(&arguments)
     }
 
-    fn find_quota(&self, path: &Path) -> Result<Option<QuotaRow>, Status> {
-        let rows: Vec<QuotaRow> =
-            serde_json::from_slice(&self.run_quota_command(&["list", "--json"], None)?)
-                .map_err(describe_error("read the quotas"))?;
-        Ok(rows
-            .into_iter()
-            .find(|row| row.path == Some(Path::new("/").join(path))))
+    fn list_quotas(&self) -> Result<Vec<QuotaRow>, Status> {
+        serde_json::from_slice(&self.run_quota_command(&["list", "--json"], None)?)
+            .map_err(describe_error("read the quotas"))
     }
 
-    fn create_directory(&self, path: &Path) -> Result<(), Status> {
-        let parent = self.volumes.open_volume(path.parent().unwrap_or(path))?;
-        match rustix::fs::mkdirat(parent, path.file_name().unwrap_or_default(), Mode::RWXU) {
-            Ok(()) | Err(Errno::EXIST) => Ok(()),
-            Err(error) => Err(describe_error(format!("create {path:?}"))(error)),
+    fn find_quota(&self, path: &Path) -> Result<Option<QuotaRow>, Status> {
+        let mut rows = self.list_quotas()?.into_iter();
+        Ok(rows.find(|row| row.path == Some(Path::new("/").join(path))))
+    }
+
+    /// Release 7321e86e kept no records, and gave each of its volumes a quota.
+    fn open_records(&self) -> Result<VolumeRecords, Status> {
+        VolumeRecords::open(&self.volumes, &self.volume_directory, || {
+            let parent = Path::new("/").join(&self.volume_directory);
+            let paths = self.list_quotas()?.into_iter().filter_map(|row| row.path);
+            let volumes = paths.filter(|path| path.parent() == Some(&parent));
+            Ok(volumes
+                .filter_map(|path| Some(path.file_name()?.into()))
+                .collect())
+        })
+    }
+
+    /// Creates the parent of the volumes, or closes an existing one to the host's users. It does not change
+    /// one with other entries, which those users may need.
+    fn prepare_volume_directory(&self, records: &VolumeRecords) -> Result<(), Status> {
+        let path = &self.volume_directory;
+        let (directory, action) = (
+            self.volumes.create_directory(path)?,
+            format!("restrict {path:?}"),
+        );
+        let status = rustix::fs::fstat(&directory).map_err(describe_error(&action))?;
+        let uid = rustix::process::geteuid();
+        if status.st_uid == uid.as_raw() && status.st_mode & 0o077 == 0 {
+            return Ok(());
+        }
+        let entries = std::fs::read_dir(self.volumes.mount_point.join(path));
+        for entry in entries.map_err(describe_error(&action))? {
+            let name = entry.map_err(describe_error(&action))?.file_name();
+            if records.find_parameters(&name)?.is_none() {
+                return Err(Status::failed_precondition(format!(
+                    "{path:?} is open to other users and contains {name:?}, which is no volume; give it \
+                     the owner {uid} and mode 700, or choose another --volume-directory"
+                )));
+            }
+        }
+        (rustix::fs::fchown(&directory, Some(uid), None))
+            .and_then(|()| rustix::fs::fchmod(&directory, Mode::RWXU))
+            .map_err(describe_error(action))
+    }
+
+    /// Fails if the name belongs to a directory of the user, or to a volume with other parameters.
+    fn record_volume(&self, path: &Path, parameters: &Parameters) -> Result<(), Status> {
+        let (records, name) = (self.open_records()?, path.file_name().unwrap_or_default());
+        self.prepare_volume_directory(&records)?;
+        let format_number = |number: Option<u64>| number.map_or("none".into(), |n| n.to_string());
+        let expected = format!(
+            "mode={:o},uid={},gid={},inodes={}",
+            parameters.mode.unwrap_or(DEFAULT_MODE),
+            format_number(parameters.uid.map(u64::from)),
+            format_number(parameters.gid.map(u64::from)),
+            format_number(parameters.inode_count)
+        );
+        if !self.volumes.has_directory(path)? {
+            records.add_record(name, &expected)?;
+        }
+        match records.find_parameters(name)? {
+            Some(actual) if actual == expected || actual == UNKNOWN_PARAMETERS => Ok(()),
+            Some(actual) => Err(Status::already_exists(format!(
+                "{path:?} has {actual}, expected {expected}"
+            ))),
+            None => Err(Status::already_exists(format!(
+                "{path:?} exists, and CreateVolume has not created it"
+            ))),
         }
     }
 
@@ -198,6 +257,7 @@ impl ControllerService {
             self.volume_directory.join(&request.name),
             range.choose_bytes()?,
         );
+        self.record_volume(&path, &parameters)?;
         if let Some(quota) = self.find_quota(&path)? {
             capacity_bytes = quota.limit_bytes;
             if !range.contains(capacity_bytes) {
@@ -206,9 +266,7 @@ impl ControllerService {
                 )));
             }
         } else {
-            self.create_directory(&self.volume_directory)?;
-            self.create_directory(&path)?;
-            let volume = self.volumes.open_volume(&path)?;
+            let volume = self.volumes.create_directory(&path)?;
             rustix::fs::fchown(
                 &volume,
                 parameters.uid.map(Uid::from_raw),
@@ -242,24 +300,35 @@ impl ControllerService {
         })
     }
 
+    /// The record is removed last, so a failed call can be repeated.
     fn delete_volume(&self, request: &Deletion) -> Result<Empty, Status> {
         let path = parse_volume_id(&request.volume_id)?;
-        match self.volumes.open_volume(&path) {
-            Err(status) if status.code() == Code::NotFound => return Ok(Empty {}),
-            result => result?,
+        let (name, is_present) = (
+            path.file_name().unwrap_or_default(),
+            self.volumes.has_directory(&path)?,
+        );
+        let is_in_directory = path.parent() == Some(&self.volume_directory)
+            && self.volumes.has_directory(&self.volume_directory)?;
+        let records = is_in_directory.then(|| self.open_records()).transpose()?;
+        let records = match records {
+            Some(records) if records.find_parameters(name)?.is_some() => records,
+            _ if !is_present => return Ok(Empty {}),
+            _ => {
+                return Err(Status::failed_precondition(format!(
+                    "{path:?} is a static volume, because CreateVolume has not created it"
+                )));
+            }
         };
-        if path.parent() != Some(&self.volume_directory) {
-            return Err(Status::failed_precondition(format!(
-                "{path:?} is a static volume, because it is not in {:?}",
-                self.volume_directory
-            )));
+        if is_present {
+            let mounted_path = self.volumes.mount_point.join(&path);
+            let run_tree_command = |verb: &str| {
+                self.run_program(&["tree".as_ref(), verb.as_ref(), mounted_path.as_os_str()])
+            };
+            run_tree_command("unseal")?;
+            self.run_quota_command(&["remove"], Some(&path))?;
+            run_tree_command("remove")?;
         }
-        self.run_quota_command(&["remove"], Some(&path))?;
-        self.run_program(&[
-            "tree".as_ref(),
-            "remove".as_ref(),
-            self.volumes.mount_point.join(&path).as_os_str(),
-        ])?;
+        records.remove_record(name)?;
         Ok(Empty {})
     }
 

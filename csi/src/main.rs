@@ -4,6 +4,7 @@
 mod access;
 mod controller;
 mod node;
+mod records;
 mod volumes;
 
 mod messages {
@@ -67,7 +68,6 @@ struct Arguments {
 
 struct IdentityService {
     volumes: Arc<Volumes>,
-    has_controller: bool,
 }
 
 #[tonic::async_trait]
@@ -78,17 +78,15 @@ impl Identity for IdentityService {
     }
 
     async fn get_plugin_capabilities(&self, _: Request<Empty>) -> Reply<Capabilities> {
-        let mut reply = Capabilities::default();
-        if self.has_controller {
-            reply = Capabilities::from_services(&[CONTROLLER_SERVICE]);
-            let expansion = Some(EnumValue {
-                number: ONLINE_EXPANSION,
-            });
-            reply.capabilities.push(Capability {
-                service: None,
-                expansion,
-            });
-        }
+        // The specification requires the same reply from every instance, also from one without a controller.
+        let mut reply = Capabilities::from_services(&[CONTROLLER_SERVICE]);
+        let expansion = Some(EnumValue {
+            number: ONLINE_EXPANSION,
+        });
+        reply.capabilities.push(Capability {
+            service: None,
+            expansion,
+        });
         Ok(reply.into())
     }
 
@@ -121,10 +119,7 @@ async fn serve_socket(arguments: Arguments) -> Result<()> {
     let listener =
         UnixListener::bind(path).with_context(|| format!("cannot listen at {path:?}"))?;
     let server = tonic::transport::Server::builder()
-        .add_service(IdentityServer::new(IdentityService {
-            volumes,
-            has_controller: controller.is_some(),
-        }))
+        .add_service(IdentityServer::new(IdentityService { volumes }))
         .add_optional_service(controller.map(ControllerServer::new))
         .add_optional_service(node.map(NodeServer::new))
         .serve_with_incoming(UnixListenerStream::new(listener));

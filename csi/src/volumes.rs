@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::Reply;
 
@@ -102,6 +102,22 @@ impl Volumes {
                 self.mount_point
             ))
         })
+    }
+
+    /// Opens the directory `path`, after creating it with mode 700 unless it exists.
+    pub fn create_directory(&self, path: &Path) -> Result<OwnedFd, Status> {
+        let parent = self.open_volume(path.parent().unwrap_or(path))?;
+        match rustix::fs::mkdirat(parent, path.file_name().unwrap_or_default(), Mode::RWXU) {
+            Ok(()) | Err(Errno::EXIST) => self.open_volume(path),
+            Err(error) => Err(describe_error(format!("create {path:?}"))(error)),
+        }
+    }
+
+    pub fn has_directory(&self, path: &Path) -> Result<bool, Status> {
+        match self.open_volume(path) {
+            Err(status) if status.code() == Code::NotFound => Ok(false),
+            result => result.map(|_| true),
+        }
     }
 
     /// Follows no symbolic link, which a pod could have created in an enclosing volume.

@@ -1,14 +1,16 @@
 """The CSI driver, through its socket and with real mounts. `csi/test` runs this."""
 
 import os
+import shutil
 import signal
 import stat
 
+import grpc
 from driver import MULTI_NODE_READER_ONLY, Driver, create_access, describe_creation
 
 from harness.calls import get_outcome, start_thread, wait_until
 from harness.cluster import list_mount_points, log
-from harness.commands import check_command
+from harness.commands import check_command, check_success
 from harness.files import MIB, generate_bytes, read_file, write_file
 from harness.libc import LIBC, MNT_DETACH
 from harness.scenario import run_scenario
@@ -58,6 +60,45 @@ def check_life_cycle(cluster, first: Driver, second: Driver) -> None:
     assert not [key for key in cluster.get_quotas() if isinstance(key, str)]
     cluster.check_admin("trash restore", cluster.mounts[0] + volume)
     assert read_file(f"{cluster.mounts[1]}{volume}/file") == b"first second"
+
+
+def check_existing_directories(cluster, driver: Driver) -> None:
+    """K638, K643 and K650. It begins with what release 7321e86e and an administrator have left."""
+    parent = f"{cluster.mounts[0]}/kubernetes"
+    for name in "old", "corpus":
+        os.makedirs(f"{parent}/{name}")
+        write_file(f"{parent}/{name}/sample", b"sample")
+    os.chmod(parent, 0o755)
+    cluster.check_admin("quota set --bytes 1MiB --path", f"{parent}/old")
+    driver.expect_code("FAILED_PRECONDITION", "CreateVolume", **describe_creation("claim", MIB))
+    cluster.check_admin("quota set --bytes 1MiB --path", f"{parent}/corpus")
+    driver.expect_code("FAILED_PRECONDITION", "DeleteVolume", volume_id="/kubernetes/corpus")
+    os.chmod(parent, 0o700)
+    driver.expect_code("ALREADY_EXISTS", "CreateVolume", **describe_creation("corpus", MIB))
+    assert read_file(f"{parent}/corpus/sample") == b"sample"
+    cluster.check_admin("quota remove --path", f"{parent}/corpus")
+    shutil.rmtree(f"{parent}/corpus")
+
+    os.chmod(parent, 0o755)
+    volume = driver.create_volume("claim", MIB, uid=str(UID))
+    assert stat.S_IMODE(os.stat(parent).st_mode) == 0o700
+    for parameters in {}, {"uid": str(UID), "inodes": "9"}, {"uid": str(UID), "mode": "700"}:
+        request = describe_creation("claim", MIB, **parameters)
+        driver.expect_code("ALREADY_EXISTS", "CreateVolume", **request)
+    os.makedirs(environment := f"{parent}/claim/environment")
+    write_file(f"{environment}/module", b"code")
+    check_success(cluster.run_binary("tree", "seal", environment))
+    for volume_id in volume, "/kubernetes/old":
+        driver.expect_code("OK", "DeleteVolume", volume_id=volume_id)
+    assert not os.listdir(parent) and not os.listdir(f"{cluster.mounts[0]}/.kubernetes-volumes")
+
+    request = describe_creation("flags", MIB) | {"accesses": [create_access(flags=("secret",))]}
+    try:
+        driver.call_method("CreateVolume", **request)
+    except grpc.RpcError as error:
+        assert "mount option" in error.details() and "secret" not in error.details()
+    else:
+        raise AssertionError("CreateVolume has accepted an unknown mount option")
 
 
 def check_parameters(driver: Driver) -> None:
@@ -159,6 +200,7 @@ def check_faults(cluster, first: Driver, second: Driver) -> None:
 def check_cluster(cluster) -> None:
     first, second = Driver(cluster, 0), Driver(cluster, 1)
     assert stat.S_IMODE(os.stat(first.socket).st_mode) & 0o077 == 0
+    check_existing_directories(cluster, first)
     check_life_cycle(cluster, first, second)
     check_parameters(first)
     check_refusals(cluster, first)

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K625
 """The status page and the metrics mask a path below a directory that an ACL closes to some users.
 

@@ -54,4 +54,4 @@ The code of `remove` is the same in both rows. In the second, its files have clo
 
 ## Limits
 
-Security modules see no `unlink` or `link` for a batch. The manual says so.
+[batch-authority.md](batch-authority.md) has replaced the keyed token, and treats security modules.

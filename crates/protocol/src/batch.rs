@@ -14,7 +14,7 @@ use crate::{InodeId, ShardId};
 pub const LIST_XATTR_PREFIX: &str = "system.shinglefs.list.";
 /// Setting it to an [`EntryBatch`] applies that.
 pub const BATCH_XATTR: &str = "system.shinglefs.batch";
-/// On a regular file, its value is the file's [`ListedEntry::token`].
+/// On a regular file, its value is a token like [`ListedEntry::token`], for a descriptor of the file itself.
 pub const TOKEN_XATTR: &str = "system.shinglefs.token";
 /// The largest file for [`EntryChange::Copy`]. The kernel holds the directory's lock during a batch.
 pub const MAX_COPIED_FILE_BYTES: u64 = 256 << 10;
@@ -31,7 +31,7 @@ pub struct ListedEntry {
     pub link_count: u32,
     pub size_bytes: u64,
     pub allocated_bytes: u64,
-    /// Proves to the mount's current worker that this user has reached the inode through a path.
+    /// The number of the caller's descriptor of the directory. It is valid while that is open.
     pub token: u64,
 }
 
@@ -57,9 +57,10 @@ pub enum EntryChange {
     },
     /// With mode 0700, and preferably on this shard.
     CreateDirectory(Option<ShardId>),
-    /// Names an `O_TMPFILE` that the caller owns and this mount has open.
+    /// Names an `O_TMPFILE` of this directory that the caller owns and has open.
     Link(InodeId),
-    /// Creates a copy of a regular file that the caller may read.
+    /// Creates a copy of a regular file that the caller may read. With the token of a directory, the source
+    /// must be its entry with the name of the copy.
     Copy {
         source: InodeId,
         token: u64,

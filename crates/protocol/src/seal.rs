@@ -32,7 +32,8 @@ pub struct SealEpoch {
     pub change_count: u64,
 }
 
-/// A local process's request to its mount.
+/// A local process's request to its mount. With `XATTR_REPLACE`, an unseal gives `EMLINK` if another directory
+/// still seals one of the entries.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SealBatch {
     /// A program that copies attributes therefore cannot apply the batch to another directory.

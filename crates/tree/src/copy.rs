@@ -23,13 +23,13 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::batch::{
     EntryChange, ListedEntry, MAX_COPIED_FILE_BYTES, count_fitting_entries,
 };
-use shinglefs_protocol::file::{CLUSTER_XATTR, FileKind};
+use shinglefs_protocol::file::FileKind;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 
 use crate::attributes::InodeAttributes;
 use crate::copy_entry::{clone_file, copy_file, copy_node, link_inode, update_existing};
-use crate::directory::{Cursor, Directory, get_descriptor_path};
+use crate::directory::{Cursor, Directory, NO_TOKEN, get_descriptor_path};
 use crate::walk::{Visitor, report_children, walk_tree};
 use crate::{Progress, run_blocking};
 
@@ -98,9 +98,7 @@ async fn run_job(
         false => Directory::locate(destination)?,
     };
     ensure!(
-        !is_clone
-            || ancestor.device == input.device
-                && rustix::fs::fgetxattr(&input.descriptor, CLUSTER_XATTR, &mut [0_u8; 0]).is_ok(),
+        !is_clone || ancestor.device == input.device && input.is_on_shinglefs,
         "{source:?} and {destination:?} are not in one shinglefs mount"
     );
     loop {
@@ -181,9 +179,7 @@ impl Copier {
             return Ok(None);
         }
         match entry.kind {
-            FileKind::Regular if self.job.is_clone => {
-                clone_file(source, destination, &entry.name).map(|()| None)
-            }
+            FileKind::Regular if self.job.is_clone => clone_file(source, destination, &entry.name),
             FileKind::Regular => copy_file(source, destination, &entry.name).map(Some),
             _ => copy_node(source, destination, &entry.name).map(|()| None),
         }
@@ -192,6 +188,7 @@ impl Copier {
     /// Whether the mount can copy `entry` by itself.
     fn is_delegable(&self, entry: &ListedEntry) -> bool {
         entry.kind == FileKind::Regular
+            && entry.token != NO_TOKEN
             && self.source.device == self.destination.device
             && (self.job.is_clone || entry.size_bytes <= MAX_COPIED_FILE_BYTES)
     }

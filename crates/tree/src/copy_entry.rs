@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
+use std::sync::Once;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -115,8 +116,29 @@ pub fn update_existing(
     Ok(Some(is_equal))
 }
 
-/// Clones one regular file, with a token of the mount's current worker.
-pub fn clone_file(source: &Directory, destination: &Directory, name: &[u8]) -> Result<()> {
+/// Clones one regular file. If the mount serves no batch for this process, it returns [`copy_file`].
+pub fn clone_file(
+    source: &Directory,
+    destination: &Directory,
+    name: &[u8],
+) -> Result<Option<OwnedFd>> {
+    static WARNING: Once = Once::new();
+    match request_clone(source, destination, name) {
+        Err(error) if error.downcast_ref() == Some(&Errno::OPNOTSUPP) => {
+            WARNING.call_once(|| {
+                let path = source.get_path(name);
+                tracing::warn!(
+                    "{path:?} and perhaps further files are copied and share no bytes, because the mount \
+                     refuses the batch; see \"Special attributes\" in docs/reference/security.md"
+                );
+            });
+            copy_file(source, destination, name).map(Some)
+        }
+        result => result.map(|()| None),
+    }
+}
+
+fn request_clone(source: &Directory, destination: &Directory, name: &[u8]) -> Result<()> {
     let input = open_entry(source, name, OFlags::RDONLY | OFlags::NONBLOCK)?;
     let mut value = [0; 16];
     let length_bytes = rustix::fs::fgetxattr(&input, TOKEN_XATTR, &mut value)?;

@@ -16,9 +16,12 @@ use shinglefs_protocol::batch::{
     BATCH_XATTR, EntryBatch, EntryChange, LIST_XATTR_PREFIX, ListedEntry, ListedPage,
     MAX_VALUE_BYTES, count_fitting_entries,
 };
-use shinglefs_protocol::file::FileKind;
+use shinglefs_protocol::file::{CLUSTER_XATTR, FileKind};
 use shinglefs_protocol::{InodeId, codec};
 
+const FUSE_SUPER_MAGIC: rustix::fs::FsWord = 0x6573_5546;
+/// The token of an entry that no batch has listed.
+pub const NO_TOKEN: u64 = u64::MAX;
 const STREAM_PAGE_ENTRY_COUNT: usize = 1024;
 
 pub struct Directory {
@@ -28,6 +31,8 @@ pub struct Directory {
     pub inode: InodeId,
     pub device: u64,
     is_mount_root: bool,
+    /// Whether the descriptor itself is on shinglefs. An overlay forwards attributes to only one of its layers.
+    pub is_on_shinglefs: bool,
 }
 
 /// The position of a listing.
@@ -61,11 +66,40 @@ pub fn describe_entry(name: Bytes, status: &Stat) -> ListedEntry {
         link_count: status.st_nlink as u32,
         size_bytes: status.st_size as u64,
         allocated_bytes: status.st_blocks as u64 * 512,
-        token: 0,
+        token: NO_TOKEN,
+    }
+}
+
+/// A chroot can hide the mount, and with it the subtype of FUSE.
+fn is_shinglefs(descriptor: &OwnedFd, device: u64) -> bool {
+    let number = format!(
+        "{}:{}",
+        rustix::fs::major(device),
+        rustix::fs::minor(device)
+    );
+    let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+    let table = String::from_utf8_lossy(&table);
+    match (table.lines()).find(|line| line.split(' ').nth(2) == Some(&number)) {
+        Some(line) => line.contains(" - fuse.shinglefs "),
+        None => {
+            rustix::fs::fstatfs(descriptor).is_ok_and(|status| status.f_type == FUSE_SUPER_MAGIC)
+                && rustix::fs::getxattr(
+                    get_descriptor_path(descriptor),
+                    CLUSTER_XATTR,
+                    &mut [0_u8; 0],
+                )
+                .is_ok()
+        }
     }
 }
 
 impl Directory {
+    fn open_top(base: impl AsFd, name: &Path, flags: OFlags, path: PathBuf) -> io::Result<Self> {
+        let mut directory = Self::open_at(base, name, flags, path)?;
+        directory.is_on_shinglefs = is_shinglefs(&directory.descriptor, directory.device);
+        Ok(directory)
+    }
+
     fn open_at(base: impl AsFd, name: &Path, flags: OFlags, path: PathBuf) -> io::Result<Self> {
         let flags = flags | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let descriptor = rustix::fs::openat(base, name, flags, Mode::empty())?;
@@ -78,6 +112,7 @@ impl Directory {
             inode: InodeId::from_number(status.stx_ino),
             device: rustix::fs::makedev(status.stx_dev_major, status.stx_dev_minor),
             is_mount_root: status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT),
+            is_on_shinglefs: false,
         })
     }
 
@@ -88,7 +123,7 @@ impl Directory {
         } else {
             path
         };
-        Self::open_at(CWD, name, OFlags::PATH, path.into())
+        Self::open_top(CWD, name, OFlags::PATH, path.into())
             .with_context(|| format!("cannot open {name:?}"))
     }
 
@@ -110,7 +145,7 @@ impl Directory {
     }
 
     pub fn locate_ancestor(&self) -> io::Result<Self> {
-        Self::open_at(
+        Self::open_top(
             &self.descriptor,
             "..".as_ref(),
             OFlags::PATH,
@@ -120,7 +155,7 @@ impl Directory {
 
     /// Follows symbolic links.
     pub fn open(path: &Path) -> Result<Self> {
-        Self::open_at(CWD, path, OFlags::RDONLY, path.into())
+        Self::open_top(CWD, path, OFlags::RDONLY, path.into())
             .with_context(|| format!("cannot open {path:?}"))
     }
 
@@ -128,7 +163,10 @@ impl Directory {
         let (relative_path, path) = (OsStr::from_bytes(name).as_ref(), self.get_path(name));
         let child = Self::open_at(&self.descriptor, relative_path, OFlags::NOFOLLOW, path)?;
         ensure!(!child.is_mount_root, "it is a mount point");
-        Ok(child)
+        Ok(Self {
+            is_on_shinglefs: self.is_on_shinglefs,
+            ..child
+        })
     }
 
     pub fn get_id(&self) -> (u64, InodeId) {
@@ -146,7 +184,13 @@ impl Directory {
         }
     }
 
+    /// Fails with `EOPNOTSUPP` unless this directory is on shinglefs.
+    pub fn check_batch_support(&self) -> rustix::io::Result<()> {
+        self.is_on_shinglefs.then_some(()).ok_or(Errno::OPNOTSUPP)
+    }
+
     fn request_page(&self, cookie: u64) -> io::Result<ListedPage> {
+        self.check_batch_support()?;
         let (name, mut value) = (
             format!("{LIST_XATTR_PREFIX}{cookie}"),
             vec![0; MAX_VALUE_BYTES],
@@ -213,6 +257,7 @@ impl Directory {
 
     /// Does the same, and returns the error of one change.
     pub fn apply_batch(&self, mut changes: &[(Bytes, EntryChange)]) -> rustix::io::Result<()> {
+        self.check_batch_support()?;
         while !changes.is_empty() {
             let count = count_fitting_entries(changes.iter().map(|change| &change.0));
             let batch = EntryBatch {

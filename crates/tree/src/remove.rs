@@ -8,9 +8,8 @@ use bytes::Bytes;
 use rustix::fs::{AtFlags, FileType};
 use rustix::io::Errno;
 use shinglefs_protocol::batch::{EntryChange, ListedEntry};
-use shinglefs_protocol::file::CLUSTER_XATTR;
 
-use crate::directory::{Directory, get_descriptor_path};
+use crate::directory::Directory;
 use crate::walk::{Visitor, list_file_names, report_children, walk_tree};
 use crate::{Progress, run_blocking};
 
@@ -23,8 +22,8 @@ struct Remover {
 pub async fn remove_tree(path: &Path, progress: Arc<dyn Progress>) -> Result<()> {
     let (directory, name) = Directory::locate_parent(path)?;
     // No other filesystem has the trash.
-    let parent_path = get_descriptor_path(&directory.descriptor);
-    rustix::fs::getxattr(parent_path, CLUSTER_XATTR, &mut [0_u8; 0])
+    directory
+        .check_batch_support()
         .with_context(|| format!("{path:?} is not below a shinglefs mount point"))?;
     let parent = Remover {
         directory,

@@ -149,6 +149,16 @@ impl Credentials {
                 && self.has_capability(CapabilitySet::DAC_OVERRIDE, inode)
     }
 
+    /// Unlike for a file, a capability does not need an execute bit.
+    pub fn may_access_directory(
+        &self, inode: Permissions, acl: Option<&Acl>, access: Access,
+    ) -> bool {
+        self.is_granted(inode, acl, access)
+            || !access.contains(Access::WRITE_OK)
+                && self.has_capability(CapabilitySet::DAC_READ_SEARCH, inode)
+            || self.has_capability(CapabilitySet::DAC_OVERRIDE, inode)
+    }
+
     /// Adds what an unknown caller must have, because the kernel has permitted it to set `values` on an
     /// inode with the permissions `checked`.
     pub fn infer_from_approval(&mut self, checked: Permissions, values: &SetAttr) {

@@ -8,6 +8,7 @@ pub(crate) mod callers;
 pub(crate) mod credentials;
 pub(crate) mod descriptors;
 pub(crate) mod host;
+pub(crate) mod namespace;
 pub(crate) mod own_threads;
 pub(crate) mod processes;
 pub(crate) mod submitted_writes;

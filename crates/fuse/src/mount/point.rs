@@ -14,7 +14,7 @@ pub struct MountPoint {
 }
 
 /// Decodes a path of `mountinfo`, in which each backslash precedes three octal digits.
-fn decode_path(field: &[u8]) -> Option<PathBuf> {
+pub fn decode_path(field: &[u8]) -> Option<PathBuf> {
     let mut parts = field.split(|byte| *byte == b'\\');
     let mut path = parts.next()?.to_vec();
     for part in parts {

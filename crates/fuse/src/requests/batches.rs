@@ -3,12 +3,10 @@
 //! The kernel checks no permission for them, so the mount refuses whatever it cannot prove permitted.
 //! It learns of the changes as it does of another mount's.
 
-use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
-use std::sync::LazyLock;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use fuser::{Errno, INodeNo};
+use fuser::{Errno, INodeNo, XattrFlags};
 use futures::future::join_all;
 use rustix::fs::Access;
 use rustix::thread::CapabilitySet;
@@ -26,6 +24,7 @@ use tokio::sync::Semaphore;
 use crate::cache::pages::WHOLE_FILE;
 use crate::context::RequestContext;
 use crate::convert::RequestResult;
+use crate::requests::batch_authority::BatchAuthority;
 use crate::requests::permissions::{PermissionChecker, STICKY_BIT};
 use crate::requests::privileges::SETGID;
 use shinglefs_protocol::acl::AclKind;
@@ -36,33 +35,37 @@ static CHANGE_PERMITS: Semaphore = Semaphore::const_new(MAX_PENDING_MUTATION_COU
 /// A copy takes one more permit for this many bytes, which bounds the memory of its reads.
 const BYTES_PER_PERMIT: u64 = 32 << 10;
 
-/// Only a caller that the kernel has let reach `inode` learns the result. Like a descriptor with `O_PATH`,
-/// it then stands for the permissions of the ancestors.
-pub fn compute_token(inode: InodeId, requester: RequestContext) -> u64 {
-    static SECRET_KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    SECRET_KEY.hash_one((inode.0, requester.uid))
-}
-
 pub struct Batches<'a>(pub &'a PermissionChecker);
 
 impl Batches<'_> {
-    /// Returns the attributes of the sources in `batch` that have a valid token and no uncommitted change.
+    /// Returns the attributes of the sources in `batch` that the caller can reach, without uncommitted changes.
     async fn fetch_sources(
-        &self, requester: RequestContext, batch: &EntryBatch,
+        &self, authority: &BatchAuthority<'_>, batch: &EntryBatch,
     ) -> RequestResult<BTreeMap<InodeId, Attributes>> {
         let PermissionChecker { client, nodes, .. } = self.0;
+        let sources = Vec::from_iter(batch.changes.iter().filter_map(
+            |(name, change)| match *change {
+                EntryChange::Copy { source, token, .. } => Some((name, source, token)),
+                _ => None,
+            },
+        ));
         let mut inodes = Vec::new();
-        for (_, change) in &batch.changes {
-            if let EntryChange::Copy { source, token, .. } = *change
-                && token == compute_token(source, requester)
-            {
-                if let Some(cache) = nodes.find_cache(source) {
-                    cache.collect_stores(WHOLE_FILE).await?;
-                }
-                inodes.extend(client.commit_file(source).await.is_ok().then_some(source));
+        for source in authority.filter_sources(sources).await? {
+            if let Some(cache) = nodes.find_cache(source) {
+                cache.collect_stores(WHOLE_FILE).await?;
             }
+            inodes.extend(client.commit_file(source).await.is_ok().then_some(source));
         }
         Ok(client.get_batch_attributes(inodes).await?)
+    }
+
+    /// For a caller without a descriptor of `node`, the token is one that each batch refuses.
+    pub async fn get_token(
+        &self, requester: RequestContext, node: INodeNo,
+    ) -> RequestResult<Bytes> {
+        let authority = BatchAuthority::inspect_caller(self.0, requester).await?;
+        let descriptor = authority.find_descriptor(node).await?;
+        Ok(codec::encode(&descriptor.map_or(u64::MAX, u64::from)).into())
     }
 
     pub async fn list_page(
@@ -72,17 +75,23 @@ impl Batches<'_> {
         let cookie = str::from_utf8(cookie)
             .ok()
             .and_then(|text| text.parse().ok());
-        let (credentials, access) = (
-            requester.read_credentials(),
-            Access::READ_OK | Access::EXEC_OK,
-        );
-        self.0
-            .check_current_access(&credentials, node, access)
-            .await?;
+        let authority = BatchAuthority::inspect_caller(self.0, requester).await?;
+        let descriptor = (authority.find_descriptor(node).await?).ok_or(Errno::EOPNOTSUPP)?;
+        let access = Access::READ_OK | Access::EXEC_OK;
+        (self
+            .0
+            .check_current_access(&authority.credentials, node, access))
+        .await?;
         let count_entries = |entries: &[DirectoryEntry]| {
             count_fitting_entries(entries.iter().map(|entry| &entry.name))
         };
         let (directory, cookie) = (nodes.get_inode(node), cookie.ok_or(Errno::EINVAL)?);
+        for name in authority.covered_names {
+            match client.look_up(directory, name).await {
+                Err(Error::File(FileError::NotFound)) => {}
+                _ => return Err(Errno::EOPNOTSUPP.into()),
+            }
+        }
         let (entries, next_cookie) = client
             .list_attributes(directory, cookie, count_entries)
             .await?;
@@ -93,7 +102,7 @@ impl Batches<'_> {
             link_count: attributes.link_count,
             size_bytes: attributes.size_bytes,
             allocated_bytes: attributes.allocated_bytes,
-            token: compute_token(attributes.inode, requester),
+            token: descriptor.into(),
         }));
         let page = ListedPage {
             entries,
@@ -102,9 +111,9 @@ impl Batches<'_> {
         Ok(codec::encode(&page).into())
     }
 
-    /// Only the owner of an inode may change its seal.
+    /// Only the owner of an inode may change its seal. For `flags`, see [`SealBatch`].
     pub async fn change_seals(
-        &self, requester: RequestContext, node: INodeNo, value: &[u8],
+        &self, requester: RequestContext, node: INodeNo, value: &[u8], flags: XattrFlags,
     ) -> RequestResult<()> {
         let PermissionChecker { client, nodes, .. } = self.0;
         let batch = codec::decode::<SealBatch>(value).ok();
@@ -119,13 +128,19 @@ impl Batches<'_> {
             .0
             .check_current_access(&credentials, node, Access::EXEC_OK))
         .await?;
+        // The ordinary calls cannot seal, so an unknown caller is not refused.
+        if let Ok(authority) = BatchAuthority::inspect_caller(self.0, requester).await
+            && (names.iter()).any(|name| authority.covered_names.contains(name))
+            && !requester.has_global_capability(CapabilitySet::SYS_ADMIN)
+        {
+            return Err(Errno::EXDEV.into());
+        }
         let is_permitted = |found: &Attributes| credentials.may_act_as_owner(found.permissions());
         let result = match names.is_empty() {
-            true => {
-                client
-                    .set_directory_seal(directory, is_sealed, is_permitted)
-                    .await
-            }
+            true => client
+                .set_directory_seal(directory, is_sealed, is_permitted)
+                .await
+                .map(|()| true),
             false => {
                 client
                     .set_entry_seals(directory, &names, is_sealed, is_permitted)
@@ -135,7 +150,8 @@ impl Batches<'_> {
         match result {
             // `EROFS` is the kernel's answer on a read-only mount.
             Err(Error::File(FileError::Sealed)) => Err(Errno::EBUSY.into()),
-            result => Ok(result?),
+            Ok(false) if flags == XattrFlags::XATTR_REPLACE => Err(Errno::EMLINK.into()),
+            result => Ok(result.map(drop)?),
         }
     }
 
@@ -148,18 +164,24 @@ impl Batches<'_> {
             .ok()
             .filter(|batch| batch.directory == parent);
         let batch = batch.ok_or(Errno::EINVAL)?;
-        let (credentials, access) = (
-            requester.read_credentials(),
-            Access::WRITE_OK | Access::EXEC_OK,
-        );
-        let directory = self
-            .0
-            .check_current_access(&credentials, node, access)
-            .await?;
+        let authority = BatchAuthority::inspect_caller(self.0, requester).await?;
+        if authority.may_be_sandboxed
+            || (batch.changes.iter()).any(|(name, _)| authority.covered_names.contains(name))
+        {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
+        let (credentials, access) = (&authority.credentials, Access::WRITE_OK | Access::EXEC_OK);
+        let directory = (self.0.check_current_access(credentials, node, access)).await?;
         if directory.mode & STICKY_BIT != 0 && !credentials.may_act_as_owner(directory) {
             return Err(Errno::EPERM.into());
         }
-        let sources = self.fetch_sources(requester, &batch).await?;
+        let linked_inodes =
+            BTreeSet::from_iter(batch.changes.iter().filter_map(|(_, change)| match change {
+                EntryChange::Link(inode) => Some(*inode),
+                _ => None,
+            }));
+        authority.check_descriptors(linked_inodes).await?;
+        let sources = self.fetch_sources(&authority, &batch).await?;
         let has_trusted_xattrs =
             !sources.is_empty() && requester.has_global_capability(CapabilitySet::SYS_ADMIN);
         let default_gid = match directory.mode & SETGID {
@@ -174,10 +196,8 @@ impl Batches<'_> {
             if !credentials.may_access(original, acl.as_ref(), Access::READ_OK) {
                 return Err(Errno::EACCES.into());
             }
-            // The ordinary calls can keep a group that the mount does not know the caller to have.
-            let is_copyable = mode == CopyMode::Clone
-                || attributes.size_bytes <= MAX_COPIED_FILE_BYTES
-                    && (credentials.is_complete || permissions.gid == original.gid);
+            let is_copyable =
+                mode == CopyMode::Clone || attributes.size_bytes <= MAX_COPIED_FILE_BYTES;
             if attributes.kind != FileKind::Regular || !is_copyable {
                 return Err(Errno::EINVAL.into());
             }
@@ -239,7 +259,11 @@ impl Batches<'_> {
                     };
                 }
                 EntryChange::Link(inode) => {
-                    nodes.access_node(inode, |_| ()).ok_or(Errno::ENOENT)?;
+                    // It has none with `O_EXCL`, or if it has had a name.
+                    let cache = nodes.find_cache(inode).ok_or(Errno::ENOENT)?;
+                    if cache.state.lock().get_link_directory() != Some(parent) {
+                        return Err(Errno::ENOENT.into());
+                    }
                     let file = client.get_attributes(inode).await?;
                     if file.link_count > 0 || !credentials.may_act_as_owner(file.permissions()) {
                         return Err(Errno::EPERM.into());
@@ -251,6 +275,7 @@ impl Batches<'_> {
                             inode,
                         })
                         .await?;
+                    cache.state.lock().set_link_directory(None);
                 }
             }
             Ok(())

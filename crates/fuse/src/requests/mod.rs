@@ -3,6 +3,7 @@
 pub(crate) mod accounting;
 pub(crate) mod acls;
 pub(crate) mod attributes;
+pub(crate) mod batch_authority;
 pub(crate) mod batches;
 pub(crate) mod busy_poll;
 pub(crate) mod directories;

@@ -117,7 +117,11 @@ impl PermissionChecker {
             .get_attributes(self.nodes.resolve_alias(node))
             .await?;
         let (permissions, acl) = fetch_access_rules(&self.client, attributes).await?;
-        match credentials.may_access(permissions, acl.as_ref(), access) {
+        let may_access = match attributes.kind {
+            FileKind::Directory => Credentials::may_access_directory,
+            _ => Credentials::may_access,
+        };
+        match may_access(credentials, permissions, acl.as_ref(), access) {
             true => Ok(permissions),
             false => Err(Errno::EACCES.into()),
         }

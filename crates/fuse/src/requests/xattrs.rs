@@ -4,16 +4,16 @@ use bytes::Bytes;
 use fuser::{Errno, INodeNo, XattrFlags};
 use rustix::fs::Access;
 use rustix::thread::CapabilitySet;
+use shinglefs_protocol::InodeId;
 use shinglefs_protocol::acl::AclKind;
 use shinglefs_protocol::batch::{BATCH_XATTR, LIST_XATTR_PREFIX, TOKEN_XATTR};
 use shinglefs_protocol::file::{SetXattr, XattrPrecondition, is_xattr_supported};
 use shinglefs_protocol::seal::SEAL_XATTR;
-use shinglefs_protocol::{InodeId, codec};
 
 use crate::context::RequestContext;
 use crate::convert::RequestResult;
 use crate::requests::acls::Acls;
-use crate::requests::batches::{Batches, compute_token};
+use crate::requests::batches::Batches;
 use crate::requests::permissions::PermissionChecker;
 
 /// The extended attributes of one inode.
@@ -83,8 +83,13 @@ impl<'a> Xattrs<'a> {
             return (Batches(self.permissions).apply_batch(self.requester, self.node, value)).await;
         }
         if let Some(value) = value.as_ref().filter(|_| name == SEAL_XATTR) {
-            return (Batches(self.permissions).change_seals(self.requester, self.node, value))
-                .await;
+            return (Batches(self.permissions).change_seals(
+                self.requester,
+                self.node,
+                value,
+                flags,
+            ))
+            .await;
         }
         self.check_access(&name, Access::WRITE_OK).await?;
         let precondition = match flags {
@@ -110,7 +115,7 @@ impl<'a> Xattrs<'a> {
             return Acls(self.permissions).get_value(self.node, kind).await;
         }
         if name == TOKEN_XATTR {
-            return Ok(codec::encode(&compute_token(self.inode, self.requester)).into());
+            return (Batches(self.permissions).get_token(self.requester, self.node)).await;
         }
         if let Some(cookie) = name.strip_prefix(LIST_XATTR_PREFIX.as_bytes()) {
             return (Batches(self.permissions).list_page(self.requester, self.node, cookie)).await;

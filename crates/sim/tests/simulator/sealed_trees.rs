@@ -73,6 +73,7 @@ async fn set_seal(client: &Client, directory: InodeId, is_sealed: bool) -> Resul
     client
         .set_entry_seals(directory, &names, is_sealed, |_| true)
         .await
+        .map(drop)
 }
 
 fn set_tree_seal(cluster: &mut Cluster, tree: Tree, is_sealed: bool) {

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K622
 """A process cannot name an O_TMPFILE of another bind mount, for which it has no descriptor.
 

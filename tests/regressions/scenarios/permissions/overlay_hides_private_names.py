@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K624
 """A user cannot list a directory of mode 700 through an overlayfs that root has mounted.
 

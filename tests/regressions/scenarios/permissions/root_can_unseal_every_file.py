@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K623
 """A seal request on a regular file is refused, or root can undo it.
 

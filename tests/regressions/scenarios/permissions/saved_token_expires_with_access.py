@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K621
 """A user who has lost access to a directory cannot read what is written there afterwards.
 

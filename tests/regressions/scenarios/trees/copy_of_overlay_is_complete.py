@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K633
 """`tree copy` and `tree usage` see every entry of an overlayfs whose lower layers are on a mount.
 

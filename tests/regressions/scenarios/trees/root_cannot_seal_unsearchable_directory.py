@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K647
 """A user has made a directory mode 0644, as `chmod -R 644` does. Root's `tree seal` and `tree
 unseal` must handle it, as the other tree commands do.

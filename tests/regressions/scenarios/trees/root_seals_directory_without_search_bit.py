@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K647
 """`tree seal` by root seals all inodes, also below a directory without an execute bit.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K644
 """After `tree unseal` exits with 0, the files that it counts as unsealed must be changeable.
 

@@ -1,0 +1,13 @@
+# K622: a batch linked another container's `O_TMPFILE`
+
+**Found by** an independent model-run test of permissions.
+
+**Symptom.** A confined process tried consecutive inode ids, and got a name for another process's unnamed file, even with `O_EXCL`.
+
+**Cause.** `Link` required only the owner.
+
+**Fix.** The caller must have a descriptor of the file, which must have been created in that directory without `O_EXCL`, and not named by the mount since.
+
+**Cost.** One scan of the caller's descriptors for each batch of up to 64 links.
+
+**Tests.** `permissions/batch_links_only_reachable_files.py`, `permissions/batches_allow_no_more_than_system_calls.py`.

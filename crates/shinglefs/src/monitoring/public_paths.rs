@@ -25,9 +25,11 @@ const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A name costs its shard a scan of the parent directory.
 const NAME_LIFETIME: Duration = Duration::from_secs(60);
 
-/// The names of directories, by their parent and their inode.
+/// A parent, and one of its subdirectories.
+type EntryKey = (InodeId, InodeId);
+
 #[derive(Default)]
-pub struct PublicPaths(Mutex<BTreeMap<(InodeId, InodeId), (Instant, Vec<u8>)>>);
+pub struct PublicPaths(Mutex<BTreeMap<EntryKey, (Instant, Vec<u8>)>>);
 
 fn hide_path(ancestor_path: &str, directory: InodeId) -> String {
     format!(

@@ -121,6 +121,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Processes of a local cluster](local-cluster.md)
 - [ACLs are enforced by the kernel and identified by a digest](acls.md)
 - [Tree commands run in the caller's process, and batch only what the kernel serializes](tree-commands.md)
+- [A batch gets its authority from the caller's descriptors](batch-authority.md)
 - [Importing many files](import.md)
 - [An incremental export compares with a manifest](export.md)
 - [The CSI driver binds the host's mount](csi.md)

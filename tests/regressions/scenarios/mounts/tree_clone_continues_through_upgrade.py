@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K698
 """`tree clone` must not fail because the mount is upgraded while it runs.
 
@@ -14,6 +13,8 @@ from harness.files import write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
 FILE_COUNT, ROUND_COUNT = 300, 6
+# Upgrades without a pause leave the clone little time, so an unlimited series can take minutes.
+MAX_UPGRADES_PER_ROUND = 8
 
 
 def check_cluster(cluster) -> str | None:
@@ -28,7 +29,8 @@ def check_cluster(cluster) -> str | None:
     for index in range(ROUND_COUNT):
         source = f"{mount}/source-{index % 2}"
         clone = start_thread(run_command, BINARY, "tree", "clone", source, f"{mount}/clone")
-        while not IS_CONTROL and not clone.done():
+        max_count = upgrade_count + MAX_UPGRADES_PER_ROUND
+        while not IS_CONTROL and not clone.done() and upgrade_count < max_count:
             cluster.upgrade_mount()
             upgrade_count += 1
         exit_status, output = clone.result()

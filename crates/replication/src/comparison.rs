@@ -108,6 +108,15 @@ impl Replica {
             .then_some(report.verification)
     }
 
+    /// A voter with a full drive may never reach the position of a comparison. So it takes part only while this
+    /// leader is unverified, and could otherwise not serve the deletions that free that drive.
+    fn is_comparable(&self, voter: &Member) -> bool {
+        let timeout = self.context.config.get_term_timeout();
+        self.find_verification(voter).is_some()
+            || self.get_verification() == Verification::Unverified
+                && self.contacts.lock().has_responded(voter.replica, timeout)
+    }
+
     /// Keeps the applied state, so that a digest at its position or any later one can follow.
     pub fn begin_comparison(
         self: &Arc<Self>,
@@ -253,7 +262,7 @@ impl Replica {
     async fn compare_states(self: &Arc<Self>, voters: &[Member], is_periodic: bool) {
         let id = self.context.environment.generate_u64();
         let starts = (voters.iter())
-            .filter(|voter| self.find_verification(voter).is_some())
+            .filter(|voter| self.is_comparable(voter))
             .map(|voter| {
                 Participant::begin_comparison(self, voter, BeginComparison { id, is_periodic })
             });
@@ -330,7 +339,7 @@ impl Participant {
     async fn wait_for_digest(&self, position: Option<LogId>) -> Option<u64> {
         let (connection, id) = (&self.connection, self.id);
         loop {
-            connection.replica.find_verification(&connection.target)?;
+            (connection.replica.is_comparable(&connection.target)).then_some(())?;
             let request = GetDigest { id, position };
             let result = match connection.is_local() {
                 true => connection.replica.get_digest(request).await,

@@ -123,6 +123,13 @@ impl Contacts {
         self.responses.insert(peer, (Instant::now(), has_replica));
     }
 
+    /// Whether the replica `peer` has responded within `timeout`, even if its drive is full.
+    pub fn has_responded(&self, peer: ReplicaId, timeout: Duration) -> bool {
+        (self.responses.get(&peer))
+            .is_some_and(|(time, has_replica)| *has_replica && time.elapsed() < timeout)
+            && (self.reports.get(&peer)).is_some_and(|report| report.stall_duration.is_zero())
+    }
+
     pub fn record_report(&mut self, peer: ReplicaId, report: PeerReport) {
         self.reports.insert(peer, report);
     }

@@ -11,7 +11,7 @@ use openraft::LinearizerOption;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use shinglefs_protocol::{Error, GroupId, NodeId, Result, codec};
+use shinglefs_protocol::{Error, FileError, GroupId, NodeId, Result, codec};
 use shinglefs_rpc::MAX_BODY_BYTES;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -195,6 +195,7 @@ impl<S: StateMachine> Group<S> {
     /// After any other error it was not appended. `Unavailable` means that the log is waiting for a
     /// snapshot or another leader, and `NoSpace` that no majority has space.
     pub async fn propose(&self, command: S::Command) -> Result<S::Response> {
+        let is_deletion = S::is_needed_for_deletion(&command);
         let (proposal_time, command) = (Instant::now(), codec::encode(&command));
         let context = &self.replica.context;
         let size_bytes = command.len() as u64 + PROPOSAL_OVERHEAD_BYTES;
@@ -216,7 +217,14 @@ impl<S: StateMachine> Group<S> {
                 .acquire_many(size_bytes.max(min_charge_bytes) as u32)
                 .await
                 .map_err(convert_raft_error)?;
-            self.replica.check_command_space(size_bytes)?;
+            match self.replica.check_command_space(size_bytes) {
+                Err(Error::File(FileError::NoSpace))
+                    if is_deletion
+                        && self.get_fill_ratio().is_finite()
+                        && context.store.get_fill_ratio().is_finite()
+                        && context.store.check_reserve_space(size_bytes).is_ok() => {}
+                result => result?,
+            }
             let command = EncodedCommand(command.into());
             let response = self
                 .proposals

@@ -348,6 +348,11 @@ impl ReplicaHost {
                 let reason = format!("{node} is deleting the replica of the {group} from {owner}");
                 return Err(Error::Unavailable { reason });
             }
+            // A removed replica on a full drive deletes itself, and a new one then takes its space.
+            if context.store.is_nearly_full() {
+                let reason = format!("the replica of the {group} on {node} has a full drive");
+                return Err(Error::Unavailable { reason });
+            }
             // A leader is about to add this replica, so it must not delete itself now.
             replica.record_leader_contact();
             return Ok(replica.member.replica);

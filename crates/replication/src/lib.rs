@@ -13,6 +13,7 @@ mod delay;
 mod directory;
 mod drive_supervisor;
 mod election;
+mod full_voters;
 mod group;
 mod host;
 mod messages;

@@ -1,12 +1,13 @@
 //! Sends a replica's Raft messages, and records which peers respond.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
-use futures::{Stream, StreamExt};
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -21,6 +22,7 @@ use crate::contacts::PeerReport;
 use crate::messages::{Append, Envelope, RequestVote, SnapshotStep};
 use crate::replica::Replica;
 use crate::state_machine::{Snapshot, SnapshotData};
+use crate::store::StoreError;
 use crate::types::{Member, RaftTypes, ReplicaId, Vote};
 
 /// Unacknowledged append requests per follower. Entries accumulate into larger requests behind it.
@@ -193,8 +195,26 @@ impl PeerConnection {
             return Err(Error::Unavailable { reason });
         }
         let transfer_id = self.replica.context.environment.generate_u64();
-        let mut reader = snapshot.snapshot.file.create_reader();
-        let mut next_chunk = reader.read_chunk().await;
+        let (meta, mut chunks) = match self.replica.is_out_of_space.load(Ordering::Relaxed) {
+            // The stored snapshot and the log after it would fill the target's drive too.
+            true => self.replica.read_running(|_, adapter| {
+                let applied = adapter.applied.read();
+                let (meta, state) = (applied.meta.clone(), applied.state.clone_state());
+                drop(applied);
+                (
+                    meta,
+                    stream::iter(state.encode_chunks().map(Ok)).fuse().boxed(),
+                )
+            })?,
+            false => {
+                let reader = snapshot.snapshot.file.create_reader();
+                let chunks = stream::try_unfold(reader, |mut reader| async move {
+                    Ok::<_, StoreError>(reader.read_chunk().await?.map(|chunk| (chunk, reader)))
+                });
+                (snapshot.meta, chunks.fuse().boxed())
+            }
+        };
+        let mut next_chunk = chunks.try_next().await;
         let mut index = 0;
         loop {
             // The state in memory is intact, so an unreadable snapshot is written again.
@@ -204,13 +224,13 @@ impl PeerConnection {
                 vote,
                 transfer_id,
                 index,
-                meta: is_last.then(|| snapshot.meta.clone()),
+                meta: is_last.then(|| meta.clone()),
             };
             let payload = chunk.map(Bytes::from).into_iter().collect();
             let response;
             (response, next_chunk) = futures::join!(
                 self.call_in_term(vote, step, payload, SNAPSHOT_STEP_TIMEOUT),
-                reader.read_chunk()
+                chunks.try_next()
             );
             let target_vote = response?;
             if is_last {

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::bootstrap::create_replica;
 use crate::contacts::PeerHealth;
+use crate::full_voters::FullVoters;
 use crate::replica::{Replica, convert_raft_error};
 use crate::state_machine::Raft;
 use crate::types::{Candidate, Member, Membership, ReplicaId, VOTER_COUNT};
@@ -25,6 +26,7 @@ const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
 struct Replacer<'a> {
     replica: &'a Replica,
     raft: &'a Raft,
+    full_voters: FullVoters<'a>,
     /// Since when each voter has been responsive on a node that is not available.
     draining_times: BTreeMap<ReplicaId, Instant>,
     /// How often each node has lost its voter or had a learner that did not catch up. Other nodes are tried first.
@@ -45,6 +47,7 @@ pub(crate) async fn replace_voters(replica: &Replica, raft: &Raft) -> Result<()>
         let mut replacer = Replacer {
             replica,
             raft,
+            full_voters: FullVoters::new(replica),
             draining_times: BTreeMap::new(),
             failure_counts: BTreeMap::new(),
             recent_failure_counts: BTreeMap::new(),
@@ -213,6 +216,13 @@ impl Replacer<'_> {
                 .await
         {
             return self.add_voter(member, voters).await;
+        }
+        if let Some(voter) = self.full_voters.select_full_voter(&candidates).await? {
+            tracing::warn!(group = %self.replica.group, node = %voter.node, "recreating a voter whose metadata drive is full");
+            voters.remove(&voter.replica);
+            return self
+                .change_membership(ChangeMembers::ReplaceAllVoters(voters))
+                .await;
         }
         Ok(())
     }

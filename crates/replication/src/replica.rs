@@ -232,7 +232,7 @@ impl Replica {
             .filter(|entry| matches!(entry.payload, EntryPayload::Normal(_)));
         let command_bytes = commands.map(get_entry_size_bytes).sum();
         if command_bytes > 0 {
-            (self.context.store.check_space(command_bytes))
+            (self.context.store.check_reserve_space(command_bytes))
                 .map_err(|error| self.record_store_error(error))?;
         }
         if is_pipelined {

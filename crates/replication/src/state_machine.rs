@@ -40,6 +40,11 @@ pub trait StateMachine: Clone + Send + Sync + 'static {
     /// `term` is the term of the log entry.
     fn apply(&mut self, term: u64, command: Self::Command) -> Self::Response;
 
+    /// Whether a deletion needs `command`. It is then accepted while other commands get `NoSpace`.
+    fn is_needed_for_deletion(_command: &Self::Command) -> bool {
+        false
+    }
+
     /// Returns chunks of about 1 MiB or less.
     fn encode_snapshot(self) -> impl Iterator<Item = Vec<u8>> + Send;
 

@@ -21,6 +21,18 @@ const MAX_ENTRY_BYTES: u64 = 360;
 const LARGE_DIRECTORY_RATIO: f64 = 0.25;
 /// On a tiny drive, the logs alone can reach that fraction.
 const MIN_LARGE_ENTRY_COUNT: u64 = 1024;
+/// Locks may use this fraction of the cap however full the shard is, so that readers keep working.
+const LOCK_BUDGET_DIVISOR: u64 = 64;
+
+/// The writes whose extents the shard can still store.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum MemoryLevel {
+    #[default]
+    Available,
+    /// The headroom is used up. Half as much again is kept for writes that fill a reserved range.
+    ReservedOnly,
+    Exhausted,
+}
 
 /// An exponential moving average of the requests to a leader.
 #[derive(Default)]
@@ -89,7 +101,24 @@ impl ShardCapacity {
         {
             return cap_bytes.saturating_add(cap_bytes / HEADROOM_DIVISOR);
         }
+        if let Action::Mutate(_, Change::SetLock(_)) = action
+            && self.group.read(|state| state.locks.estimate_memory_bytes())
+                < cap_bytes / LOCK_BUDGET_DIVISOR
+        {
+            return u64::MAX;
+        }
         cap_bytes
+    }
+
+    pub fn get_memory_level(&self) -> MemoryLevel {
+        let cap_bytes = self.get_memory_cap_bytes();
+        let headroom_bytes = cap_bytes / HEADROOM_DIVISOR;
+        let memory_bytes = self.group.read(ShardState::estimate_memory_bytes);
+        match memory_bytes.checked_sub(cap_bytes.saturating_add(headroom_bytes)) {
+            None => MemoryLevel::Available,
+            Some(excess_bytes) if excess_bytes < headroom_bytes / 2 => MemoryLevel::ReservedOnly,
+            Some(_) => MemoryLevel::Exhausted,
+        }
     }
 
     pub fn is_below_cap(&self) -> bool {

@@ -174,6 +174,15 @@ impl ShardState {
                     extent.file_offset < request.offset && extent.end_offset() > end
                 });
                 check_condition(!is_split, FileError::NoSpace)?;
+                if self.rules_version >= RulesVersion::V8 && !request.is_reserved {
+                    let surrounding = request.offset.saturating_sub(1)..end + 1;
+                    let reserved_bytes =
+                        (self.extents.reservations()).count_bytes(request.inode, surrounding);
+                    check_condition(
+                        reserved_bytes < request.length_bytes + 2,
+                        FileError::NoSpace,
+                    )?;
+                }
             }
             self.edit_extents()
                 .release_reservation(request.inode, request.offset..end);

@@ -47,6 +47,7 @@ use self::tables::segments::SegmentTable;
 use self::tables::sessions::SessionTable;
 use self::tables::trash::TrashTables;
 use self::tables::trees::{TreeEditor, TreeScans};
+use crate::transaction::Step;
 
 pub use command::*;
 pub use context::Refusal;
@@ -323,6 +324,26 @@ impl StateMachine for ShardState {
         self.estimate_memory_bytes()
             + self.trash.estimate_memory_bytes()
             + self.legacy_history.estimate_snapshot_bytes()
+    }
+
+    fn is_needed_for_deletion(command: &Command) -> bool {
+        match &command.action {
+            Action::Mutate(_, Change::Namespace(change)) => {
+                matches!(change.operation, Operation::Remove(_))
+            }
+            Action::Mutate(_, Change::SetAttributes { request, .. }) => {
+                request.size_bytes == Some(0)
+            }
+            Action::Prepare(request) => (request.steps.iter())
+                .all(|step| matches!(step, Step::DropLink { .. } | Step::RequireNonEmpty(_))),
+            Action::OpenSession { .. }
+            | Action::ReplaceSessions { .. }
+            | Action::EndSessions(_)
+            | Action::ChangeLeaseHolders(_)
+            | Action::Finish(_)
+            | Action::CollectGarbage(_) => true,
+            _ => false,
+        }
     }
 
     fn apply(&mut self, term: u64, command: Command) -> Self::Response {

@@ -2,9 +2,13 @@
 //!
 //! At a fill ratio of 1 the states must stop growing, while commands, snapshots and reclamation
 //! continue. The other two levels stop commands, and are reached only if a state grows further, as
-//! on a drive that is smaller than those of its group's majority.
+//! on a drive that is smaller than those of its group's majority. Commands that shrink a state then still
+//! use a part of the log's reserve.
+
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::{Store, StoreError, StoreState};
+use crate::types::ReplicaId;
 
 /// One in this many zones is left to the log.
 const LOG_ZONE_DIVISOR: u64 = 8;
@@ -60,7 +64,11 @@ impl Store {
     }
 
     /// Returns the space that the states need, as a fraction of what empty replicas leave to them.
+    /// It is infinite once leaders must stop sending even the commands that shrink a state.
     pub fn get_fill_ratio(&self) -> f64 {
+        if self.get_writable_bytes() < self.pool.zone_size_bytes * 3 / 2 {
+            return f64::INFINITY;
+        }
         let state = self.state.lock();
         let sizes_bytes = (state.logs.values())
             .map(|log| (log.get_snapshot_bytes(), log.entries.get_size_bytes()));
@@ -103,6 +111,49 @@ impl Store {
     /// Whether leaders must stop sending commands.
     pub fn is_nearly_full(&self) -> bool {
         self.pool.get_free_bytes() < self.get_min_free_bytes()
+    }
+
+    /// Whether a snapshot of `state_bytes` would leave space for commands in place of `replica`, and the
+    /// replica is large enough to be a cause of a full drive.
+    pub fn can_recreate_replica(
+        &self,
+        replica: ReplicaId,
+        state_bytes: u64,
+    ) -> Result<bool, StoreError> {
+        let stored_bytes = self.read_log(replica, |log| {
+            log.get_snapshot_bytes() + log.entries.get_size_bytes()
+        })?;
+        let other_bytes: u64 = (self.state.lock().logs.iter())
+            .filter(|(id, _)| **id != replica)
+            .map(|(_, log)| {
+                self.round_to_zones(log.get_snapshot_bytes())
+                    + self.round_to_zones(log.get_preserved_bytes())
+                    + log.entries.get_size_bytes()
+            })
+            .sum();
+        let required_bytes = self.round_to_zones(state_bytes)
+            + self.get_min_free_bytes()
+            + self.capacity_bytes / MARGIN_ZONE_DIVISOR;
+        Ok(other_bytes + required_bytes <= self.capacity_bytes
+            && stored_bytes * self.count_replicas() as u64 >= other_bytes / 2)
+    }
+
+    fn get_writable_bytes(&self) -> u64 {
+        self.pool.get_free_bytes() + self.pool.head_free_bytes.load(Relaxed)
+    }
+
+    /// Fails if `size_bytes` of commands would leave too little to relocate a zone of the log.
+    pub fn check_reserve_space(&self, size_bytes: u64) -> Result<(), StoreError> {
+        let required_bytes =
+            self.pool.zone_size_bytes * 5 / 4 + self.state.lock().queue.len() as u64 + size_bytes;
+        let free_bytes = self.get_writable_bytes();
+        if free_bytes < required_bytes {
+            return Err(StoreError::Full {
+                free_bytes,
+                required_bytes,
+            });
+        }
+        Ok(())
     }
 
     /// Fails if `size_bytes` of commands would use the reserve.

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shinglefs_protocol::ZoneId;
@@ -245,10 +246,12 @@ impl LogWriter {
                 tag: self.zones[usize::from(is_last && is_oldest_zone_dead)].first_sequence,
             };
             let frame = encode_frame(position, header, payload);
+            let offset_bytes = position.offset_bytes + frame.len() as u64;
             self.head = Some(Position {
-                offset_bytes: position.offset_bytes + frame.len() as u64,
+                offset_bytes,
                 ..position
             });
+            (pool.head_free_bytes).store(pool.zone_size_bytes - offset_bytes, Relaxed);
             self.zones
                 .back_mut()
                 .expect("the head is a log zone")

@@ -3,6 +3,7 @@
 //! Invariant: a released zone is allocated again only after it has been reset.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ pub struct ZonePool {
     /// transfer to the commit, and its bytes to the flush.
     pub write_lock: tokio::sync::Mutex<()>,
     pub pacer: Pacer,
+    /// The unwritten bytes of the log's newest zone, after its last frame.
+    pub head_free_bytes: AtomicU64,
     empty_zones: Mutex<VecDeque<ZoneId>>,
     /// A permit is held until its zones are reset, because one of them may still be open.
     released_zones: Mutex<VecDeque<(Vec<ZoneId>, Option<OwnedSemaphorePermit>)>>,
@@ -40,6 +43,7 @@ impl ZonePool {
             stop: CancellationToken::new(),
             write_lock: tokio::sync::Mutex::default(),
             pacer: Pacer::default(),
+            head_free_bytes: AtomicU64::default(),
             empty_zones: Mutex::default(),
             released_zones: Mutex::default(),
             release_signal: Notify::new(),

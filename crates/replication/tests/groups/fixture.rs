@@ -51,6 +51,10 @@ impl StateMachine for KeyValueState {
         self.0.insert(key, value)
     }
 
+    fn is_needed_for_deletion((_, value): &Self::Command) -> bool {
+        value.is_empty()
+    }
+
     fn encode_snapshot(self) -> impl Iterator<Item = Vec<u8>> + Send {
         let mut pairs = self.0.into_iter();
         std::iter::from_fn(move || {

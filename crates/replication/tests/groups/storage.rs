@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use shinglefs_protocol::cluster::MetadataDriveFault;
 use shinglefs_protocol::{FileError, GroupId, NodeId, ShardId, ZoneId};
 use shinglefs_zone::{DeviceGeometry, Fault, ZoneCondition, ZonedDevice};
@@ -119,11 +120,15 @@ async fn leader_rewrites_corrupt_snapshot_for_lagging_replica() {
 }
 
 async fn write_until_no_space(cluster: &mut Cluster) {
-    for key in 0.. {
+    write_keys_until_no_space(cluster, u64::MAX).await;
+}
+
+async fn write_keys_until_no_space(cluster: &mut Cluster, key_count: u64) {
+    for index in 0.. {
         // A leader whose drive fills first hands over.
         let (_, leader) = cluster.wait_for_leader(GROUP).await;
-        assert!(key < 2000, "the drive accepted more than its capacity");
-        let value = create_value(key, 8000);
+        assert!(index < 2000, "the drive accepted more than its capacity");
+        let (key, value) = (index % key_count, create_value(index, 8000));
         let proposal = timeout(
             Duration::from_secs(600),
             leader.propose((key, value.clone())),
@@ -181,6 +186,69 @@ async fn group_that_refuses_commands_recovers_when_its_drives_are_replaced_in_tu
         cluster.write_keys(GROUP, 0..100).await;
         cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_whose_logs_have_filled_its_drives_accepts_commands_again() {
+    const KEY_COUNT: u64 = 200;
+    for seed in 0..8 {
+        let mut cluster = Cluster::start(seed, [5, 5, 6, 3][seed as usize % 4]).await;
+        cluster.create_group(OTHER_GROUP).await.unwrap();
+        cluster.write_keys(OTHER_GROUP, 0..10).await;
+        // The state takes over half of a drive, so no second snapshot fits, and the log grows.
+        write_keys_until_no_space(&mut cluster, KEY_COUNT).await;
+        let nodes = Vec::from_iter(cluster.processes.keys().copied());
+        if seed >= 4 {
+            cluster.crash_all_nodes().await;
+            for &node in &nodes {
+                cluster.start_node(node).await;
+            }
+        }
+        let deadline = Instant::now() + Duration::from_secs(180);
+        let mut key = 0;
+        while key < KEY_COUNT {
+            assert!(Instant::now() < deadline, "seed={seed} key={key}");
+            let (_, leader) = cluster.wait_for_leader(GROUP).await;
+            assert!(leader.get_status().voters.len() + 1 >= nodes.len().min(5));
+            let value = create_value(key, 8);
+            match leader.propose((key, value.clone())).await {
+                Ok(_) => {
+                    cluster.expected.get_mut(&GROUP).unwrap().insert(key, value);
+                    key += 1;
+                }
+                Err(_) => sleep(Duration::from_millis(100)).await,
+            }
+        }
+        wait_until("all voters are healthy, and no drive is full", || {
+            let status = cluster.find_leader(GROUP)?.1.get_status();
+            let has_no_fault = |process: &Process| process.host.find_drive_fault().is_none();
+            (status.healthy_voter_count == nodes.len().min(5)
+                && cluster.processes.values().all(has_no_fault))
+            .then_some(())
+        })
+        .await;
+        cluster.verify_leader(GROUP).await;
+        cluster.verify_leader(OTHER_GROUP).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletions_shrink_a_state_that_fits_no_drive() {
+    let mut cluster = Cluster::start(6, 5).await;
+    write_until_no_space(&mut cluster).await;
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
+    let keys = Vec::from_iter(cluster.expected[&GROUP].keys().copied());
+    for batch in keys.chunks(64) {
+        let deletions = Vec::from_iter(batch.iter().map(|&key| (key, Bytes::new())));
+        let proposals = deletions
+            .iter()
+            .map(|command| leader.propose(command.clone()));
+        futures::future::try_join_all(proposals).await.unwrap();
+        cluster.expected.get_mut(&GROUP).unwrap().extend(deletions);
+    }
+    sleep(Duration::from_secs(120)).await;
+    cluster.write_keys(GROUP, 0..1000).await;
+    cluster.verify_voters(GROUP, &[0, 1, 2, 3, 4]).await;
 }
 
 #[tokio::test(start_paused = true)]

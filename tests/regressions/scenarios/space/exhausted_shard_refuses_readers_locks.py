@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K673
 """Writes to existing files take a full shard above its headroom. Shared locks then fail with
 ENOSPC, so SQLite cannot read its database. No fault is injected.

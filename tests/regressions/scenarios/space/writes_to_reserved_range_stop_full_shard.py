@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K660
 """Scattered writes into a range that `fallocate` has reserved are accepted however full the shard
 is. Their extents fill the metadata drives until the shard stops: no file can be deleted, also after

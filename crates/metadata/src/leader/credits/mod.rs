@@ -23,10 +23,11 @@ use shinglefs_protocol::{FileError, InodeId, Result, SessionId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::capacity::MemoryLevel;
 use super::context::LeaderContext;
-use crate::state::{HEADROOM_DIVISOR, ShardState, UnwrittenBytes};
+use crate::state::{ShardState, UnwrittenBytes};
 use space_share::SpaceShare;
-use table::{CreditTable, Requirement, WaiterId};
+use table::{CreditTable, ExtentGrowth, Requirement, WaiterId};
 
 /// The summary of the free space reflects a deletion within this time.
 const REPORT_DELAY: Duration = Duration::from_millis(300);
@@ -35,6 +36,8 @@ const ALLOTMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Exceeds the time in which a running mount learns of a recall and answers it.
 const RECALL_TIMEOUT: Duration = Duration::from_secs(4);
 const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A shorter write that splits a reserved range may not use the memory that is kept for such ranges.
+const MIN_DENSE_BYTES: u64 = 64 << 10;
 
 /// Counts one creation as waiting for an allotment.
 pub struct CreationWaiter<'a> {
@@ -63,6 +66,7 @@ fn compute_requirement(state: &ShardState, request: &AcquireCredit) -> Result<Re
     } = state
         .extents
         .count_unwritten_bytes(request.inode, offset..offset + request.length_bytes);
+    let is_reserved = |range| (state.extents.reservations()).count_bytes(request.inode, range) > 0;
     Ok(Requirement {
         account,
         quota: Amount::for_bytes(hole_bytes),
@@ -71,6 +75,13 @@ fn compute_requirement(state: &ShardState, request: &AcquireCredit) -> Result<Re
             false => request.length_bytes - reserved_bytes,
         },
         is_reservation: request.is_reservation,
+        growth: match request.length_bytes {
+            0 => ExtentGrowth::None,
+            ..MIN_DENSE_BYTES if offset > 0 && is_reserved(offset - 1..offset) => {
+                ExtentGrowth::Scattered
+            }
+            _ => ExtentGrowth::Dense,
+        },
         wait_duration: request.wait_duration,
     })
 }
@@ -105,7 +116,7 @@ impl CreditService {
             self.context.cluster.get_usage(),
             self.context.cluster.get_map(),
         );
-        let cap_bytes = self.context.capacity.get_memory_cap_bytes();
+        let memory_level = self.context.capacity.get_memory_level();
         let mut table = self.table.lock();
         self.context.group.read(|state| {
             let report = state.get_report();
@@ -115,13 +126,13 @@ impl CreditService {
                 &usage,
                 &map,
             );
-            if report.memory_bytes >= cap_bytes.saturating_add(cap_bytes / HEADROOM_DIVISOR) {
+            if memory_level != MemoryLevel::Available {
                 space = SpaceShare {
                     available_bytes: Some(0),
                     ..SpaceShare::default()
                 };
             }
-            table.set_inputs(state.quota_table().clone(), space);
+            table.set_inputs(state.quota_table().clone(), space, memory_level);
             access(&mut table, state)
         })
     }

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::allotment::{Claim, Demand, QuotaShare};
 use super::space_share::SpaceShare;
+use crate::leader::capacity::MemoryLevel;
 use crate::state::QuotaTable;
 
 /// The most unspent credit of one mount in one account. It covers the checkpoint of eight ranks.
@@ -31,6 +32,16 @@ pub enum WaiterId {
     Creation(u64),
 }
 
+/// How a request adds to the shard's memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum ExtentGrowth {
+    #[default]
+    None,
+    Dense,
+    /// It is short, and splits a reserved range.
+    Scattered,
+}
+
 /// What one write, reservation or creation adds.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Requirement {
@@ -38,6 +49,7 @@ pub struct Requirement {
     pub quota: Amount,
     pub space_bytes: u64,
     pub is_reservation: bool,
+    pub growth: ExtentGrowth,
     pub wait_duration: Duration,
 }
 
@@ -93,6 +105,7 @@ pub struct AllotmentPlan {
 pub struct CreditTable {
     quotas: QuotaTable,
     space: SpaceShare,
+    memory_level: MemoryLevel,
     sessions: BTreeMap<SessionId, SessionCredit>,
     outstanding: Totals,
     outstanding_space_bytes: u64,
@@ -120,12 +133,12 @@ impl CreditTable {
     }
 
     /// Call it before each other method.
-    pub fn set_inputs(&mut self, quotas: QuotaTable, space: SpaceShare) {
+    pub fn set_inputs(&mut self, quotas: QuotaTable, space: SpaceShare, memory_level: MemoryLevel) {
         if !quotas.quotas().ptr_eq(self.quotas.quotas()) {
             self.outstanding.recompute_keys(&quotas);
             self.waiting.recompute_keys(&quotas);
         }
-        (self.quotas, self.space) = (quotas, space);
+        (self.quotas, self.space, self.memory_level) = (quotas, space, memory_level);
     }
 
     /// Call it once every session has reported its credit in this term, or has ended.
@@ -264,10 +277,16 @@ impl CreditTable {
             quota,
             space_bytes,
             is_reservation,
+            growth,
             wait_duration,
         } = requirement;
         let is_allotted = self.is_allotted(account, quota.bytes)?;
-        if self.space.is_exceeded(space_bytes, is_reservation) {
+        let has_memory = match self.memory_level {
+            MemoryLevel::Available => true,
+            MemoryLevel::ReservedOnly => growth != ExtentGrowth::Scattered,
+            MemoryLevel::Exhausted => growth == ExtentGrowth::None,
+        };
+        if !has_memory || self.space.is_exceeded(space_bytes, is_reservation) {
             if wait_duration < space_timeout {
                 return Ok(false);
             }

@@ -15,7 +15,7 @@ use shinglefs_session::OpenHandle;
 
 use crate::namespace::rename_turns::RenameTurns;
 use crate::open_inodes::{Access, OpenInode};
-use crate::write::{DroppedWrites, ErrorReport, FileBuffer, WriteCharge};
+use crate::write::{DroppedWrites, ErrorReport, FileBuffer, PagePart, WriteCharge};
 use crate::{Client, NewInode, RangeLease, ReservedIds, WritePosition};
 
 /// A handle. Call [`File::close`] before dropping it, or its locks last until the session ends.
@@ -489,6 +489,24 @@ impl File {
         position: WritePosition,
         length_bytes: u64,
     ) -> Result<WriteCharge<'_>> {
+        self.admit_call(position, length_bytes).await?;
+        self.inode.take_credit(position, length_bytes).await
+    }
+
+    /// Does the same for the `parts` of a write-back.
+    pub(crate) async fn prepare_stores(
+        &self,
+        offset: u64,
+        length_bytes: u64,
+        parts: &[PagePart],
+    ) -> Result<WriteCharge<'_>> {
+        self.admit_call(WritePosition::At(offset), length_bytes)
+            .await?;
+        self.inode.take_store_credit(parts).await
+    }
+
+    /// Waits for the rate limit. Fails if a lock has been lost.
+    async fn admit_call(&self, position: WritePosition, length_bytes: u64) -> Result<()> {
         self.inode.client.balance_buffers();
         self.check_write(position, length_bytes)?;
         self.inode
@@ -496,7 +514,7 @@ impl File {
             .rate_limiter()
             .admit_call(length_bytes)
             .await;
-        self.inode.admit_write(position, length_bytes).await
+        self.inode.confirm_locks().await
     }
 
     /// Call it under the lease of a write. A store cannot fail, so the shard refuses its commit instead.
@@ -549,17 +567,6 @@ impl AdmittedWrite<'_> {
 impl OpenInode {
     fn get_cached_attributes(&self) -> Attributes {
         self.extent_cache.lock().attributes()
-    }
-
-    /// Fails if a lock has been lost, or if `length_bytes` exceed a quota or the free space. Keep the result
-    /// until they are buffered.
-    pub(crate) async fn admit_write(
-        &self,
-        position: WritePosition,
-        length_bytes: u64,
-    ) -> Result<WriteCharge<'_>> {
-        self.confirm_locks().await?;
-        self.take_credit(position, length_bytes).await
     }
 
     /// Fails only for a lost lock, for a refused store, or for a write that is dropped during the call.

@@ -72,10 +72,10 @@ pub struct Credit {
 pub struct AcquireCredit {
     pub session: SessionId,
     pub inode: InodeId,
-    /// `None` for an append.
+    /// `None` for an append. One into a reserved range adds the mount's buffered appends to `length_bytes`.
     pub offset: Option<u64>,
     pub length_bytes: u64,
-    /// Whether it is for `fallocate`, which needs no space for bytes that are already written.
+    /// Whether it is for `fallocate`, which needs no space for written bytes unless a clone shares them.
     pub is_reservation: bool,
     pub balances: Vec<(Account, Balance)>,
     /// How long earlier requests for these bytes have waited.
@@ -84,7 +84,7 @@ pub struct AcquireCredit {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Admission {
-    /// The write takes `charged_bytes` of `credit`. Its other bytes are committed or reserved already.
+    /// The write takes `charged_bytes` of `credit`. Its other bytes have their space already.
     Granted { credit: Credit, charged_bytes: u64 },
     /// The bytes may fit once other credit has returned, or the cleaner has freed a segment. Ask again.
     Pending,

@@ -20,6 +20,8 @@ struct State {
     accounts: BTreeMap<Account, AccountState>,
     /// That of the latest grant, which the next file probably shares.
     last_account: Account,
+    /// The sum of the [`PendingGrant`]s.
+    requested_bytes: u64,
 }
 
 #[derive(Default)]
@@ -141,7 +143,21 @@ impl FileCredit {
     pub fn try_charge(&self, length_bytes: u64) -> Option<Charge> {
         let (account, version) = (*self.assignment.lock())?;
         let mut state = self.pool.0.lock();
-        (version == state.version).then(|| self.charge(&mut state, account, length_bytes))?
+        let requested_bytes =
+            state.requested_bytes * u64::from(account != Account::default() && length_bytes > 0);
+        let unspent_bytes = state.get_account(account).get_unspent_bytes();
+        (version == state.version && unspent_bytes >= length_bytes + requested_bytes)
+            .then(|| self.charge(&mut state, account, length_bytes))?
+    }
+
+    /// Keep the result while a request for `length_bytes` is in flight. The credit for an overwrite can exceed a
+    /// quota, and another reply can deliver it first, so no other write may spend it meanwhile.
+    pub fn expect_grant(&self, length_bytes: u64) -> PendingGrant<'_> {
+        self.pool.0.lock().requested_bytes += length_bytes;
+        PendingGrant {
+            pool: &self.pool,
+            length_bytes,
+        }
     }
 
     /// Adds a grant, and takes `charged_bytes` before a recall can. Returns `None` if other writes have
@@ -192,6 +208,18 @@ impl FileCredit {
 impl Drop for FileCredit {
     fn drop(&mut self) {
         self.forget_account();
+    }
+}
+
+/// See [`FileCredit::expect_grant`].
+pub struct PendingGrant<'a> {
+    pool: &'a CreditPool,
+    length_bytes: u64,
+}
+
+impl Drop for PendingGrant<'_> {
+    fn drop(&mut self) {
+        self.pool.0.lock().requested_bytes -= self.length_bytes;
     }
 }
 
@@ -271,6 +299,18 @@ mod tests {
         assert!(file.add_credit(create_credit(1, 100), 101).is_none());
         assert!(file.add_credit(create_credit(2, 110), 10).is_some());
         assert!(file.add_credit(create_credit(1, 500), 1).is_none());
+    }
+
+    #[test]
+    fn grant_of_pending_request_is_not_spent_by_another_write() {
+        let file = FileCredit::new(Arc::default());
+        let mut credit = create_credit(1, 100);
+        credit.account.uid = Some(1);
+        let pending_grant = file.expect_grant(80);
+        file.add_credit(credit, 0).unwrap();
+        assert!(file.try_charge(21).is_none() && file.try_charge(20).is_some());
+        assert!(file.add_credit(credit, 80).is_some());
+        drop(pending_grant);
     }
 
     #[test]

@@ -269,7 +269,7 @@ impl File {
             // The file's pages are being dropped, which must not wait. The commit checks the lock.
             Ok(()) if self.has_unconfirmed_locks() => Ok(None),
             Ok(()) => (self
-                .prepare_write(WritePosition::At(offset), pages.len() as u64)
+                .prepare_stores(offset, pages.len() as u64, &parts)
                 .await)
                 .map(Some),
             Err(refusal) => Err(refusal),

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use shinglefs_protocol::Result;
+use shinglefs_protocol::{Error, FileError, Result};
 
 use crate::open_inodes::OpenInode;
 use crate::write::{FileBuffer, MmapWriteOwner};
-use crate::{File, WritePosition};
+use crate::{File, PAGE_BYTES};
 
 impl File {
     /// Commits the stores that the kernel has written back, if any are uncommitted.
@@ -28,17 +28,31 @@ impl OpenInode {
         let check_refusals =
             || (self.buffer).access_refused_stores(|stores| stores.check_refusals(refusal_count));
         let retry_stores = async {
-            let list_parts = || self.buffer.list_refused_parts(self.get_max_part_count());
-            while let Some(parts) = list_parts() {
-                let (start, end) = (parts[0].range.start, parts[parts.len() - 1].range.end);
-                let _charge = self
-                    .admit_write(WritePosition::At(start), end - start)
-                    .await?;
-                self.buffer.retry_stores(parts).await?;
-                self.start_merge_task();
-                check_refusals()?;
+            let (mut offset, mut result) = (0, Ok(()));
+            while let Some(parts) = self
+                .buffer
+                .list_refused_parts(offset, self.get_max_part_count())
+            {
+                let is_overwrite = !parts[0].changes_only_zeros();
+                if !is_overwrite || result.is_ok() {
+                    self.confirm_locks().await?;
+                    match self.take_store_credit(&parts).await {
+                        Ok(_charge) => {
+                            self.buffer.retry_stores(parts).await?;
+                            self.start_merge_task();
+                            check_refusals()?;
+                            continue;
+                        }
+                        // The later pages may be reserved.
+                        Err(error @ Error::File(FileError::NoSpace)) if is_overwrite => {
+                            result = Err(error)
+                        }
+                        Err(error) => return Err(error),
+                    }
+                }
+                offset = parts[parts.len() - 1].get_page_offset() + PAGE_BYTES as u64;
             }
-            Ok(())
+            result
         };
         let retry_result = Box::pin(retry_stores).await;
         buffer.flush().await.and(retry_result)?;

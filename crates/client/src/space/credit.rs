@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::credit::{AcquireCredit, Admission, Credit};
+use shinglefs_protocol::file::MAX_FILE_SIZE_BYTES;
 use shinglefs_protocol::quota::RefreshUsage;
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_session::Charge;
 use tokio::time::{Instant, sleep};
 
 use crate::open_inodes::OpenInode;
-use crate::write::WriteCharge;
+use crate::write::{PagePart, WriteCharge};
 use crate::{Client, File, WritePosition};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
@@ -18,6 +19,15 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
 /// A shorter wait is usually for the root's shard, so this mount's own credit is no obstacle.
 const RETURN_DELAY: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Write,
+    Reservation,
+    /// Stores that change only zeros. An earlier write-back of their page may have used up its reservation, so
+    /// like a reservation they need no space for the bytes that they free.
+    FirstStores,
+}
 
 impl Client {
     /// Asks for credit beside the `open` of a writer, so that neither its first write nor a write-back during
@@ -74,9 +84,24 @@ impl OpenInode {
     ) -> Result<WriteCharge<'_>> {
         let charge = match self.credit.try_charge(length_bytes) {
             Some(charge) => charge,
-            None => Box::pin(self.acquire_credit(position, length_bytes, false)).await?,
+            None => Box::pin(self.acquire_credit(position, length_bytes, Purpose::Write)).await?,
         };
         Ok(self.buffer.hold_charge(charge))
+    }
+
+    /// Does the same for the written-back `parts`, which are in ascending order.
+    pub(crate) async fn take_store_credit(&self, parts: &[PagePart]) -> Result<WriteCharge<'_>> {
+        let start = parts.first().map_or(0, |part| part.range.start);
+        let length_bytes = parts.last().map_or(0, |part| part.range.end) - start;
+        if let Some(charge) = self.try_take_credit(length_bytes) {
+            return Ok(charge);
+        }
+        let purpose = match parts.iter().all(PagePart::changes_only_zeros) {
+            true => Purpose::FirstStores,
+            false => Purpose::Write,
+        };
+        let request = self.acquire_credit(WritePosition::At(start), length_bytes, purpose);
+        Ok(self.buffer.hold_charge(Box::pin(request).await?))
     }
 
     /// Does the same for `fallocate`. Keep the result until the reservation is committed.
@@ -87,7 +112,14 @@ impl OpenInode {
     ) -> Result<Charge> {
         match self.credit.try_charge(length_bytes) {
             Some(charge) => Ok(charge),
-            None => (self.acquire_credit(WritePosition::At(offset), length_bytes, true)).await,
+            None => {
+                (self.acquire_credit(
+                    WritePosition::At(offset),
+                    length_bytes,
+                    Purpose::Reservation,
+                ))
+                .await
+            }
         }
     }
 
@@ -95,7 +127,7 @@ impl OpenInode {
         &self,
         position: WritePosition,
         length_bytes: u64,
-        is_reservation: bool,
+        purpose: Purpose,
     ) -> Result<Charge> {
         let (state, shard) = (&self.client.state, self.id.shard());
         let (sessions, cluster) = (&state.sessions, self.client.cluster());
@@ -104,25 +136,62 @@ impl OpenInode {
             .waits()
             .begin_wait(shard, WaitCause::Grant(shard));
         let (start_time, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
-        let mut is_usage_refreshed = false;
+        let (mut is_usage_refreshed, mut is_append_reserved) = (false, false);
+        let mut is_reservation = purpose == Purpose::Reservation;
         loop {
+            // The shard places an append at the committed size, where the buffered writes would use the same
+            // reserved bytes again.
+            let growth_bytes = self.count_buffered_growth();
+            let buffered_bytes = growth_bytes * u64::from(is_append_reserved);
             let request = AcquireCredit {
                 session: sessions.wait_for_session(shard).await,
                 inode: self.id,
                 offset: position.get_offset(),
-                length_bytes,
+                length_bytes: buffered_bytes + length_bytes,
                 is_reservation,
                 balances: sessions.list_balances(shard),
                 wait_duration: start_time.elapsed(),
             };
-            match cluster.call_shard(&request).await {
-                Ok(Admission::Granted {
-                    credit,
-                    charged_bytes,
-                }) => {
-                    if let Some(charge) = self.credit.add_credit(credit, charged_bytes) {
+            let pending_grant = self
+                .credit
+                .expect_grant(request.length_bytes.min(MAX_FILE_SIZE_BYTES));
+            let mut charge = None;
+            let result = cluster.call_shard(&request).await;
+            if let Ok(Admission::Granted {
+                credit,
+                charged_bytes,
+            }) = result
+            {
+                charge = self
+                    .credit
+                    .add_credit(credit, charged_bytes.min(length_bytes));
+            }
+            drop(pending_grant);
+            match result {
+                Ok(Admission::Granted { charged_bytes, .. }) => {
+                    if request.offset.is_none()
+                        && charged_bytes < length_bytes
+                        && !is_append_reserved
+                        && growth_bytes > 0
+                    {
+                        is_append_reserved = true;
+                        continue;
+                    }
+                    if let Some(charge) = charge {
                         return Ok(charge);
                     }
+                }
+                Ok(Admission::Pending) | Err(Error::File(FileError::NoSpace))
+                    if purpose == Purpose::FirstStores && !is_reservation =>
+                {
+                    is_reservation = true;
+                    continue;
+                }
+                Err(Error::File(FileError::NoSpace | FileError::QuotaExceeded))
+                    if buffered_bytes > 0 =>
+                {
+                    self.commit_charged_writes().await;
+                    continue;
                 }
                 Ok(Admission::Pending) => {
                     wait.set_cause(WaitCause::Space);
@@ -150,6 +219,14 @@ impl OpenInode {
                 return Ok(charge);
             }
         }
+    }
+
+    /// Returns the bytes by which the buffered writes extend the file.
+    fn count_buffered_growth(&self) -> u64 {
+        let size_bytes = self.extent_cache.lock().attributes().size_bytes;
+        (self.buffer.get_pending()).map_or(0, |pending| {
+            pending.end_offset.saturating_sub(size_bytes) + pending.appended_bytes
+        })
     }
 
     /// Commits the buffered writes, which were charged in full although they may replace other bytes, or

@@ -117,10 +117,11 @@ impl RefusedStores {
         (self.pages.extract_if(to_page_offsets(range), clip_parts)).for_each(drop);
     }
 
-    /// Returns the oldest parts of up to `max_count` of the first pages, as far as they are adjacent.
-    fn list_first_parts(&self, max_count: usize) -> Option<Vec<PagePart>> {
-        let pages = self.pages.values().take(max_count);
-        let parts = Vec::from_iter(pages.map(|parts| parts[0].part.clone()));
+    /// Returns the oldest parts of up to `max_count` of the first pages from `offset` on, as far as they are
+    /// adjacent.
+    fn list_first_parts(&self, offset: u64, max_count: usize) -> Option<Vec<PagePart>> {
+        let pages = self.pages.range(offset..).take(max_count);
+        let parts = Vec::from_iter(pages.map(|(_, parts)| parts[0].part.clone()));
         parts
             .chunk_by(PagePart::is_followed_by)
             .next()
@@ -129,7 +130,10 @@ impl RefusedStores {
 
     /// Returns `false`, and does nothing, unless `parts` are still the first ones.
     fn remove_first_parts(&mut self, parts: &[PagePart]) -> bool {
-        let is_unchanged = self.list_first_parts(parts.len()).as_deref() == Some(parts);
+        let is_unchanged = self
+            .list_first_parts(parts[0].get_page_offset(), parts.len())
+            .as_deref()
+            == Some(parts);
         for offset in (parts.iter().filter(|_| is_unchanged)).map(PagePart::get_page_offset) {
             let mut rest = self.pages.remove(&offset).expect("the page has a part");
             rest.pop_front();
@@ -233,9 +237,19 @@ impl FileBuffer {
         (self.0.shard).change_file(self.0.inode, FileState::drop_refused_stores);
     }
 
-    /// Returns up to `max_count` adjacent parts for [`Self::retry_stores`].
-    pub(crate) fn list_refused_parts(&self, max_count: usize) -> Option<Vec<PagePart>> {
-        self.access_refused_stores(|stores| stores.list_first_parts(max_count))
+    /// Returns up to `max_count` adjacent parts from `offset` on, for [`Self::retry_stores`]. They agree in
+    /// [`PagePart::changes_only_zeros`].
+    pub(crate) fn list_refused_parts(
+        &self,
+        offset: u64,
+        max_count: usize,
+    ) -> Option<Vec<PagePart>> {
+        let mut parts =
+            self.access_refused_stores(|stores| stores.list_first_parts(offset, max_count))?;
+        let changes_only_zeros = parts[0].changes_only_zeros();
+        let end = (parts.iter()).position(|part| part.changes_only_zeros() != changes_only_zeros);
+        parts.truncate(end.unwrap_or(max_count));
+        Some(parts)
     }
 
     /// Moves `parts` back into the buffer, unless they have changed since they were listed.
@@ -292,11 +306,11 @@ mod tests {
     fn retry_skips_part_that_a_write_has_split() {
         let mut stores = RefusedStores::default();
         stores.add_newest_part(create_part(0, 1));
-        let listed_parts = stores.list_first_parts(16).unwrap();
+        let listed_parts = stores.list_first_parts(0, 16).unwrap();
         stores.remove_range(&(10..20));
         assert!(!stores.remove_first_parts(&listed_parts));
         for expected in [0..10, 20..PAGE_BYTES as u64] {
-            let parts = stores.list_first_parts(16).unwrap();
+            let parts = stores.list_first_parts(0, 16).unwrap();
             assert!(parts[0].range == expected && stores.remove_first_parts(&parts));
         }
         assert!(stores.is_empty());

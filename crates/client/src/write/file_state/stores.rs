@@ -54,6 +54,14 @@ impl PagePart {
         Some(offset + first as u64..offset + last as u64 + 1)
     }
 
+    /// Whether each byte with a store was zero before it.
+    pub fn changes_only_zeros(&self) -> bool {
+        let base = self.base.as_ref().and_then(PageCopy::read_page);
+        (base.zip(self.content.read_page())).is_some_and(|(base, content)| {
+            (self.get_indexes()).all(|index| base[index] == 0 || base[index] == content[index])
+        })
+    }
+
     pub fn is_followed_by(&self, next: &Self) -> bool {
         self.range.end == next.range.start
     }

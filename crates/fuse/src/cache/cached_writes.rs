@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use shinglefs_client::{ChangeKind, PAGE_BYTES};
 
+use crate::cache::last_page::find_zeroable_range;
 use crate::cache::pages::round_to_pages;
 use crate::cache::size::{POLL_INTERVAL, SIZE_CHANGE_TIMEOUT};
 use crate::context::callers::Caller;
@@ -25,8 +26,10 @@ const WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A cached write that has begun as a change in the client.
 pub struct CachedWrite<'a> {
-    open: &'a Arc<OpenFile>,
-    range: Range<u64>,
+    pub(super) open: &'a Arc<OpenFile>,
+    pub(super) range: Range<u64>,
+    /// The part that a write-back can zero; see `last_page`.
+    pub zeroable_range: Option<Range<u64>>,
     thread: Option<Caller>,
     refilled_range: Mutex<Option<Range<u64>>>,
 }
@@ -37,6 +40,7 @@ impl<'a> CachedWrite<'a> {
         let refilled_range = open.cache.racing_requests.find_refilled_range(&range);
         Self {
             open,
+            zeroable_range: find_zeroable_range(&open.cache, &range),
             range,
             thread,
             refilled_range: Mutex::new(refilled_range),
@@ -53,7 +57,7 @@ impl<'a> CachedWrite<'a> {
             .find_refilled_range(&self.range);
     }
 
-    fn get_indexes(&self, range: &Range<u64>) -> Range<usize> {
+    pub(super) fn get_indexes(&self, range: &Range<u64>) -> Range<usize> {
         (range.start - self.range.start) as usize..(range.end - self.range.start) as usize
     }
 
@@ -75,10 +79,11 @@ impl<'a> CachedWrite<'a> {
         for range in [start..refilled_range.start, refilled_range.end..end] {
             (self.open.file).record_cached_write(range.start, &data[self.get_indexes(&range)]);
         }
-        if is_append {
-            // It commits at a higher offset if another mount has extended the file.
+        // An append commits at a higher offset if another mount has extended the file.
+        let padding_range = (is_append.then_some(start..end)).or(self.zeroable_range.clone());
+        if let Some(range) = padding_range {
             let cache = &self.open.cache;
-            cache.client.mark_padding(cache.inode, self.range.clone());
+            cache.client.mark_padding(cache.inode, range);
         }
         self.open.retire_page_bases();
     }
@@ -97,6 +102,7 @@ impl<'a> CachedWrite<'a> {
             self.refilled_range.lock().clone(),
             padding_range.clone(),
             is_append.then_some(copied_range),
+            self.zeroable_range.clone(),
         ];
         for range in RangeSet::from_iter(ranges.iter().flatten().filter_map(round_to_pages)) {
             self.drop_unlocked_pages(range).await;
@@ -116,9 +122,8 @@ impl<'a> CachedWrite<'a> {
     ///
     /// Returns their number.
     pub async fn keep_dirty_prefix(&self, id: RequestId, data: &[u8]) -> RequestResult<u32> {
-        let (file, cache, range) = (&self.open.file, self.open.cache.clone(), self.range.clone());
-        let write_back = tokio::spawn(async move { cache.collect_stores(range).await });
-        let _ = tokio::time::timeout(WRITE_BACK_TIMEOUT, write_back).await;
+        let file = &self.open.file;
+        self.collect_stores(self.range.clone()).await;
         let requests = &self.open.cache.racing_requests;
         let dirty_ranges = RangeSet::from_iter(requests.list_written_ranges(id, &self.range));
         let start = self.range.start;
@@ -139,6 +144,12 @@ impl<'a> CachedWrite<'a> {
         Ok((prefix.end - start) as u32)
     }
 
+    async fn collect_stores(&self, range: Range<u64>) {
+        let cache = self.open.cache.clone();
+        let write_back = tokio::spawn(async move { cache.collect_stores(range).await });
+        let _ = tokio::time::timeout(WRITE_BACK_TIMEOUT, write_back).await;
+    }
+
     /// Call it if the write has failed, whose bytes newer kernels leave in their pages.
     pub async fn undo_copy(&self) {
         self.drop_unlocked_pages(self.range.clone()).await;
@@ -146,7 +157,7 @@ impl<'a> CachedWrite<'a> {
 
     /// The writer keeps its last page locked until the reply if that page is unreadable, which the request
     /// does not show. So this also returns once the invalidation sleeps for a page that no other request has.
-    async fn drop_unlocked_pages(&self, range: Range<u64>) {
+    pub(super) async fn drop_unlocked_pages(&self, range: Range<u64>) {
         let (cache, thread) = (&self.open.cache, Arc::new(OnceLock::new()));
         let mut invalidation = tokio::spawn({
             let (cache, thread) = (cache.clone(), thread.clone());
@@ -158,13 +169,18 @@ impl<'a> CachedWrite<'a> {
             let thread = thread.get().copied().flatten();
             is_only_request() && thread.is_some_and(OwnThread::is_waiting_for_page)
         };
-        let start_time = Instant::now();
+        let (mut start_time, mut zeroable_range) = (Instant::now(), self.zeroable_range.clone());
         while (tokio::time::timeout(POLL_INTERVAL, &mut invalidation).await).is_err() {
             // The barrier delivers a write-back or a fill that the kernel has queued.
             if start_time.elapsed() > SIZE_CHANGE_TIMEOUT
                 || is_blocked() && cache.kernel.wait_for_requests().await.is_ok() && is_blocked()
             {
-                return;
+                // A write-back looks the same between its zeroing and its request.
+                let Some(range) = zeroable_range.take() else {
+                    return;
+                };
+                self.collect_stores(range).await;
+                start_time = Instant::now();
             }
         }
     }

@@ -33,6 +33,8 @@ struct State {
     write_backs: RangeMap<u64, u64>,
     /// The same for the pages without a refill, which so have the bytes of the write in progress.
     current_write_backs: RangeMap<u64, u64>,
+    /// The id of the latest write-back for which a write has been refused.
+    reported_write_back_id: u64,
     /// The pages whose fill has followed an invalidation, each with `invalidation_count` at that time.
     refills: RangeMap<u64, u64>,
     /// The number of write-backs and refills since the maps were cleared.
@@ -145,6 +147,18 @@ impl RacingRequests {
     /// Returns those of them that had the bytes of that write, or later stores.
     pub(super) fn list_newer_ranges(&self, id: RequestId, range: &Range<u64>) -> Vec<Range<u64>> {
         list_later_ranges(&self.state.lock().current_write_backs, id, range)
+    }
+
+    /// Returns the id of the latest write-back in `range` that may follow the kernel's copy of the present write.
+    pub(super) fn find_write_back(&self, range: &Range<u64>) -> Option<u64> {
+        let state = self.state.lock();
+        let ids = state.write_backs.overlapping(range).map(|(_, id)| *id);
+        ids.max().filter(|id| *id > state.reported_write_back_id)
+    }
+
+    /// Call it if a write is refused for that write-back, which then precedes the next one.
+    pub(super) fn report_write_back(&self, id: u64) {
+        self.state.lock().reported_write_back_id = id;
     }
 
     /// Returns the part of `range` whose pages may have been filled after the write was copied.

@@ -343,10 +343,19 @@ impl Caller {
         entries.map(parse_entry).collect()
     }
 
+    fn read_descriptor_info(self, descriptor: u32) -> Option<String> {
+        fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", self.thread_id)).ok()
+    }
+
+    pub fn read_file_position(self, descriptor: u32) -> Option<u64> {
+        let text = self.read_descriptor_info(descriptor)?;
+        let value = text.lines().find_map(|line| line.strip_prefix("pos:"))?;
+        value.trim().parse().ok()
+    }
+
     /// Returns the locks and leases of `descriptor`, in the format of `/proc/locks`.
     pub fn read_locks(self, descriptor: u32) -> Option<String> {
-        let text =
-            fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", self.thread_id)).ok()?;
+        let text = self.read_descriptor_info(descriptor)?;
         Some(
             text.split_inclusive('\n')
                 .filter_map(|line| line.strip_prefix("lock:"))

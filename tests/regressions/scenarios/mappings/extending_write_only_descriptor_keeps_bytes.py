@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K603
 """Extending writes through an O_WRONLY descriptor survive the mount's own write-back.
 

@@ -392,7 +392,7 @@ impl FileWriter {
         let (range, cache) = (&request.range.clone(), &open.cache);
         let failure_guard = scopeguard::guard((), |()| open.record_failed_write(range.end));
         let mut change = Some(change);
-        if let Some(stalled) = data? {
+        if let Some(mut stalled) = data? {
             // Its predecessors may wait for a lease.
             change.take_if(|_| !request.is_cached);
             let system_call = match call {
@@ -411,6 +411,19 @@ impl FileWriter {
                 };
                 if Box::pin(pending_write.precedes_append(length_bytes)).await {
                     call = None;
+                }
+            }
+            let mut refusal = Ok(());
+            if let Some(write) = cached_write
+                && let Some(part) = write.zeroable_range.clone()
+            {
+                let (data, _permit) = stalled.load_data(LoadPurpose::Inspection).await?;
+                let is_append = request.is_append;
+                let restoration =
+                    write.restore_zeroed_bytes(&data, part, system_call, is_append, &mut change);
+                match Box::pin(restoration).await {
+                    Ok(Some(data)) => stalled = self.stalled_writes.hold_data(&data)?,
+                    result => refusal = result.map(drop),
                 }
             }
             let append_override = call.and_then(|call| call.append_override);
@@ -505,14 +518,18 @@ impl FileWriter {
             } else {
                 data.clone()
             });
-            if let Err(error) = async { admission?.write_data(lease, record).await }.await {
+            let buffering = async {
+                refusal?;
+                RequestResult::Ok(admission?.write_data(lease, record).await?)
+            };
+            if let Err(error) = buffering.await {
                 drop(begun_change);
                 let written_bytes = match cached_write.filter(|_| !request.is_append) {
                     Some(write) => Box::pin(write.keep_dirty_prefix(request.id, &data)).await?,
                     None => 0,
                 };
                 if written_bytes == 0 {
-                    return Err(error.into());
+                    return Err(error);
                 } else if request.is_synchronous {
                     open.file.flush().await?;
                 }

@@ -61,7 +61,7 @@ By the source, a write-back between a cached write's copy and its reply zeroes t
 A minimal libfuse program that delays its `WRITE` showed why: this 7.3 kernel zeroes only above the write in progress (`fuse_iomap_writeback_eof`).
 
 Kernels from 6.17 without that fix do zero them. The patch "fuse: update i_size before unlocking the EOF folio in write-through writes" reports 493 losses in 500 runs, and that the request itself can carry the zeros,
-because it refers to the page. A mount cannot tell those from written zeros, so the manual lists it as a limit. No such kernel was run here.
+because it refers to the page. This entry first concluded that a mount cannot tell those from written zeros. It can ([K603](bugs/K603-write-back-zeroes-extending-write.md)).
 
 ## The page that a write has locked (K352, K197)
 
@@ -87,7 +87,7 @@ On Linux 7.3 at load averages of 20 to 80, with a development build:
 ## What remains
 
 - A mount that reaches neither its mount point nor a descriptor of the file takes no lock and confirms no size.
-- The caller of a `stat` that changes the size of a file without handles truncates the pages whenever it next runs. It would have to stay preempted through an `open`, an extension and a store. Reasoned, not observed.
+- The caller of a `stat` that changes the size of a file without handles truncates the pages whenever it next runs. That was later observed, and fixed ([K710](bugs/K710-preempted-stat-erases-stores.md)).
 
 ## Spill files (K405)
 

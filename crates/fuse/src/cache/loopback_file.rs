@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fuser::{FileAttr, FileType, INodeNo};
@@ -12,6 +12,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use tokio::sync::mpsc;
 
 use crate::cache::pages::PageCache;
+use crate::context::own_threads::OwnThread;
 use crate::convert::{RequestResult, to_file_attr};
 use crate::kernel::barrier::MARKER_NAME;
 use crate::kernel::loopback::{
@@ -141,13 +142,41 @@ impl LoopbackFile {
 
     /// Takes the inode's lock, which excludes writes, truncations, `fallocate`, `fsync` and `close`.
     pub async fn lock_inode(&self) -> Option<HeldInodeLock> {
+        self.lock_inode_with_hook(|| ()).await
+    }
+
+    /// Does the same, but gives up if it still sleeps for another holder after a multiple of `interval`.
+    pub async fn try_lock_inode(&self, interval: Duration) -> Option<HeldInodeLock> {
+        let thread = Arc::new(OnceLock::new());
+        let record_thread = {
+            let thread = thread.clone();
+            move || _ = thread.set(OwnThread::find_current())
+        };
+        let is_blocked = || {
+            (thread.get()).is_some_and(|thread| thread.is_none_or(OwnThread::is_waiting_for_lock))
+        };
+        let expiry = async {
+            while !is_blocked() {
+                tokio::time::sleep(interval).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            lock = self.lock_inode_with_hook(record_thread) => lock,
+            () = expiry => None,
+        }
+    }
+
+    async fn lock_inode_with_hook(
+        &self, hook: impl FnOnce() + Send + 'static,
+    ) -> Option<HeldInodeLock> {
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let call = LoopbackCall {
             lock_sender: Some(sender),
             ..LoopbackCall::default()
         };
         let file = self.clone();
-        tokio::spawn(async move { file.remove_marker(call, || ()).await });
+        tokio::spawn(async move { file.remove_marker(call, hook).await });
         receiver.recv().await
     }
 

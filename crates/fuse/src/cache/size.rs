@@ -7,8 +7,9 @@
 //!
 //! Invariants:
 //! - Before a reply has a larger size, the padded page is dropped and the size is raised.
+//! - Before a reply that the kernel applies without the inode's lock has a smaller size, the size is lowered.
 //! - Before a fill is short, the size is lowered to at most its end.
-//! - Neither happens while an earlier reply or notification could still undo it.
+//! - None of these happens while an earlier reply or notification could still undo it.
 //! - A lowering of a mapped file does not exceed an earlier one that is still truncating the pages.
 
 use std::ops::Range;
@@ -21,13 +22,13 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
 use crate::cache::loopback_file::LoopbackFile;
-use crate::cache::pages::PageCache;
+use crate::cache::pages::{PageCache, WHOLE_FILE};
 use crate::cache::racing_requests::LOCKED_PAGE_TIMEOUT;
 use crate::cache::state::SizeReply;
 use crate::cache::zeroing::{Growth, PendingZeroings};
 use crate::context::callers::Caller;
 use crate::context::own_threads::OwnThread;
-use crate::convert::RequestResult;
+use crate::convert::{RequestError, RequestResult};
 use crate::kernel::notify::run_kernel_call;
 use crate::requests::pending::PendingRequests;
 
@@ -92,6 +93,11 @@ impl Default for SizeChanges {
 }
 
 impl SizeChanges {
+    /// Whether a call in progress may zero or truncate pages from a size that it has read.
+    pub fn has_zeroing(&self) -> bool {
+        !self.lowerings.is_empty() || !self.zeroings.list_start_offsets().is_empty()
+    }
+
     pub fn add_current_thread(&self) -> impl Drop {
         self.threads.add_request(OwnThread::find_current())
     }
@@ -131,8 +137,10 @@ impl PageCache {
             state.is_shortened(attributes.size_bytes, request_time)
         };
         // The caller would truncate the pages at an unknown time, when the file may have grown again.
-        if is_shortened {
+        if is_shortened && self.state.lock().may_use_pages() {
             self.truncate_pages().await?;
+        } else if is_shortened {
+            Box::pin(self.truncate_unused_pages()).await?;
         }
         self.raise_admitted_size(attributes, request_time, growth)
             .await
@@ -207,6 +215,16 @@ impl PageCache {
             }
         }
         self.wait_for_readers(size_bytes, None).await;
+        self.send_raise(attributes, request_time).await?;
+        growth.finish_growth();
+        Ok(())
+    }
+
+    /// Notifies the kernel of a size whose raise has begun, unless a truncation has followed it.
+    pub(super) async fn send_raise(
+        self: &Arc<Self>, attributes: &Attributes, request_time: Instant,
+    ) -> RequestResult<()> {
+        let (size_bytes, data_version) = (attributes.size_bytes, attributes.data_version);
         let (cache, token) = (self.clone(), self.size_changes.raises.token());
         run_kernel_call(move || {
             let (_token, node) = (token, INodeNo(cache.inode.0));
@@ -222,9 +240,7 @@ impl PageCache {
             }
             Ok(())
         })
-        .await?;
-        growth.finish_growth();
-        Ok(())
+        .await
     }
 
     /// Raises the size to the admitted `size_bytes`, unless a truncation has lowered that. No padded page
@@ -251,6 +267,20 @@ impl PageCache {
         self.lower_size().await?;
         wait_for_changes(&self.size_changes.lowerings).await;
         Ok(())
+    }
+
+    /// Does the same for a file that may have no handle, and so can be deleted meanwhile.
+    async fn truncate_unused_pages(self: &Arc<Self>) -> RequestResult<()> {
+        // An open waits only briefly for a lowering, whose duration grows with its pages.
+        self.drop_pages(WHOLE_FILE).await?;
+        let result = self.truncate_pages().await;
+        if self.state.lock().take_loopback_name() {
+            tokio::spawn(LoopbackFile::remove_name(self.clone()));
+        }
+        match result {
+            Err(RequestError(Errno::ESTALE)) => Ok(()),
+            result => result,
+        }
     }
 
     /// Lowers the kernel's size to the file's present one. Returns `false` if the mount cannot reach

@@ -355,12 +355,15 @@ impl CacheState {
     }
 
     /// Whether a reply with `size_bytes`, to a request from `request_time`, may reveal another mount's
-    /// truncation of pages that are in use.
+    /// truncation. That includes a file without handles, whose next opener could overtake the reply's caller.
     pub fn is_shortened(&self, size_bytes: u64, request_time: Instant) -> bool {
         let is_set = |reply: SizeReply| !reply.is_write && reply.size_bytes == size_bytes;
         size_bytes < self.max_size_bytes
             && self.growth_time < Some(request_time)
-            && self.may_use_pages()
+            // After a replacement of the worker, each file of the kernel has the unknown size.
+            && (self.may_use_pages()
+                || self.has_pages()
+                || self.max_size_bytes < MAX_FILE_SIZE_BYTES)
             && !self.unapplied_reply.is_some_and(is_set)
     }
 

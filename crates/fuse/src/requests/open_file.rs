@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use shinglefs_client::{Access, Client, ErrorReport, File, Record, SeekTarget};
 use shinglefs_protocol::file::Attributes;
+use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
 use crate::cache::loopback_file::LoopbackFile;
 use crate::cache::pages::{PageCache, WHOLE_FILE};
-use crate::cache::size::InodeLock;
+use crate::cache::size::{InodeLock, SIZE_CHANGE_TIMEOUT};
 use crate::cache::state::HandleMode;
 use crate::context::callers::{Caller, SLEEP_TIMEOUT};
 use crate::context::write_calls::{WholeAppends, WriteCall};
@@ -144,9 +145,19 @@ impl OpenFile {
         self.cache.state.lock().record_absent_pages(&range);
         // An open that makes the file mappable after this drops the pages.
         self.cache.state.lock().add_pages(range.end);
+        let (request_time, is_last) = (Instant::now(), self.cache.is_last_fill(&range));
+        if is_last {
+            // It updates the cached attributes. Cached bytes stay readable while their shard is down.
+            let query = self.cache.client.get_attributes(self.cache.inode);
+            let _ = timeout(SIZE_CHANGE_TIMEOUT, Box::pin(query)).await;
+        }
         let mut lease = None;
         if self.cache.state.lock().is_mappable() {
             lease = Some(self.file.lease_pages(range.clone()).await);
+        }
+        if is_last {
+            let attributes = self.file.get_cached_attributes();
+            Box::pin((self.cache).raise_size_for_fill(&range, attributes, request_time)).await;
         }
         let buffers = self.read_pages(range.clone(), thread).await?;
         drop(lease);

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K618
 """Once any call has returned a size, an open descriptor yields all bytes below it.
 

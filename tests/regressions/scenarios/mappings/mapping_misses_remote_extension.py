@@ -1,4 +1,4 @@
-# Possible violation: .
+# Expected violation: 5 s after fsync of offset 9000, the mapping gave SIGBUS
 # Bug: K616
 """With an O_RDWR descriptor, a mapping sees other mounts' writes as soon as those return.
 

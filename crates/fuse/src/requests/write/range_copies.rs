@@ -1,10 +1,13 @@
 //! `COPY_FILE_RANGE`. After `EOPNOTSUPP`, the kernel reads and writes the bytes instead.
 
+use std::time::Instant;
+
 use fuser::Errno;
 use shinglefs_client::{ChangeKind, WritePosition};
 use shinglefs_protocol::{Error, FileError};
 
 use super::{FileWriter, filter_caller};
+use crate::cache::size::InodeLock;
 use crate::convert::RequestResult;
 use crate::requests::open_file::OpenFile;
 use crate::requests::privileges::UnprivilegedCaller;
@@ -19,6 +22,20 @@ impl FileWriter {
         length_bytes: u64, caller: Option<UnprivilegedCaller>,
     ) -> RequestResult<u64> {
         let (source, page_bytes) = (input.cache.inode, rustix::param::page_size() as u64);
+        // The kernel limits each call to the size that it has, and sends no request for an empty one.
+        if source_offset + length_bytes >= input.cache.state.lock().get_min_size() {
+            let inode_lock = match source == output.cache.inode {
+                true => InodeLock::Held,
+                // The lock's holder may be a copy in the other direction.
+                false => InodeLock::MayBeHeld,
+            };
+            let request_time = Instant::now();
+            let attributes = self.client.get_attributes(source).await?;
+            (input
+                .cache
+                .raise_size(&attributes, request_time, inode_lock))
+            .await?;
+        }
         if source.shard() != output.cache.inode.shard()
             || source == output.cache.inode
             || !offset.is_multiple_of(page_bytes)

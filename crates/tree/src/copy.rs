@@ -31,7 +31,7 @@ use crate::attributes::InodeAttributes;
 use crate::copy_entry::{clone_file, copy_file, copy_node, link_inode, update_existing};
 use crate::directory::{Cursor, Directory, NO_TOKEN, get_descriptor_path};
 use crate::walk::{Visitor, report_children, walk_tree};
-use crate::{Progress, run_blocking};
+use crate::{Progress, count_fitting_tasks, run_blocking};
 
 /// An entry takes one permit, and one more for each MiB, up to all of its batch.
 const PERMIT_COUNT: usize = 768;
@@ -124,7 +124,9 @@ async fn run_job(
         root: output.descriptor.try_clone()?,
         root_id: output.get_id(),
         is_clone,
-        permits: Arc::new(Semaphore::new(PERMIT_COUNT)),
+        permits: Arc::new(Semaphore::new(
+            count_fitting_tasks(1).clamp(BATCH_PERMIT_COUNT as usize, PERMIT_COUNT),
+        )),
         link_targets: Mutex::default(),
         progress,
     };

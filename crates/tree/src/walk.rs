@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::directory::{Cursor, Directory};
-use crate::{Progress, run_blocking};
+use crate::{Progress, count_fitting_tasks, run_blocking};
 
 const MAX_CONCURRENT_DIRECTORY_COUNT: usize = 128;
 
@@ -39,7 +39,9 @@ pub trait Visitor: Send + Sync + Sized + 'static {
 
 /// Returns whether every entry succeeded. An error concerns the directory itself, and is not reported yet.
 pub async fn walk_tree(root: impl Visitor) -> Result<bool> {
-    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_DIRECTORY_COUNT));
+    // A copy has the source, its stream and the destination.
+    let permit_count = MAX_CONCURRENT_DIRECTORY_COUNT.min(count_fitting_tasks(3));
+    let permits = Arc::new(Semaphore::new(permit_count));
     visit_directory(Arc::new(root), permits).await
 }
 

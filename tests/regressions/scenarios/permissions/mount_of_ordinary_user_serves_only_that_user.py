@@ -31,9 +31,7 @@ def check_mount(binary, mount):
         assert call_as_user(uid, get_outcome, os.listdir, mount) == "EACCES"
     assert run_command(binary, "upgrade", "mount", mount)[0] == 1
     check_command(f"mkdir {mount}/tree && echo data > {mount}/tree/file", **USER_OPTIONS)
-    exit_status, output = run_as_user(
-        "env", "RUST_LOG=warn", binary, "tree", "clone", f"{mount}/tree", f"{mount}/clone"
-    )
+    exit_status, output = run_as_user(binary, "tree", "clone", f"{mount}/tree", f"{mount}/clone")
     assert exit_status == 0 and "share no bytes" not in output, output
     exit_status, output = run_as_user(
         "setpriv", "--no-new-privs", binary, "upgrade", "mount", mount

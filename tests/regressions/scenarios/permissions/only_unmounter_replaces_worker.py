@@ -11,11 +11,11 @@ import shutil
 import socket
 
 from harness.calls import get_outcome
-from harness.commands import check_command, run_command
+from harness.commands import BINARY, check_command, run_command
 from harness.files import read_file, write_file
 from harness.scenario import run_scenario
 
-SO_PASSRIGHTS = 83
+SO_PASSRIGHTS, PREVIOUS_BINARY = 83, os.environ.get("SHINGLEFS_PREVIOUS")
 # Each of these processes has user id 0, and cannot unmount the host's mount.
 CONFINEMENTS = [
     ("CAP_SYS_ADMIN", "setpriv --bounding-set=-sys_admin --inh-caps=-all"),
@@ -62,8 +62,11 @@ def send_descriptor(address):
 
 def check_cluster(cluster):
     mount, scratch = cluster.mounts[0], cluster.scratch_directory
-    binary = os.path.abspath(shutil.which(cluster.binary))
+    binary = os.path.abspath(shutil.which(BINARY))
     root = create_root_directory(cluster, binary)
+    cluster.stop_processes(["mount-0"])
+    cluster.binary = binary
+    cluster.start_mount()
     check_refusals(cluster, binary, root)
     check_upgrade(cluster, binary)
     if (
@@ -72,7 +75,7 @@ def check_cluster(cluster):
     ):
         return
 
-    if not (old_binary := os.environ.get("SHINGLEFS_PREVIOUS")):
+    if not (old_binary := PREVIOUS_BINARY):
         # The compiler can split the name into words of 8 bytes.
         content, count = re.subn(b"is_contr", b"is_Contr", read_file(binary))
         assert count
@@ -98,4 +101,4 @@ def check_cluster(cluster):
     assert read_file(f"{mount}/file") == b"kept" * 2
 
 
-run_scenario(check_cluster, nodes=5, mounts=1)
+run_scenario(check_cluster, binary=PREVIOUS_BINARY or BINARY, nodes=5, mounts=1)

@@ -11,7 +11,7 @@ from harness.trees import create_sample_tree, list_differences
 def check_cluster(cluster):
     create_sample_tree(source := f"{cluster.mounts[0]}/source")
     has_own_flag = "NoNewPrivs:\t1" in check_command("cat /proc/self/status")
-    command, violations = ("env", "RUST_LOG=warn", "setpriv", "--no-new-privs", BINARY, "tree"), []
+    command, violations = ("setpriv", "--no-new-privs", BINARY, "tree"), []
     for verb in "copy", "clone":
         output = check_command(*command, verb, source, copy := f"{cluster.mounts[0]}/{verb}")
         assert ("share no bytes" in output) == (verb == "clone" and not has_own_flag), output

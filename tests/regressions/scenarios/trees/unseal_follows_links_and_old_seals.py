@@ -7,13 +7,17 @@ With $SHINGLEFS_PREVIOUS, a binary of 7321e86e, it also removes a file's seal of
 import os
 
 from harness.calls import get_outcome
-from harness.commands import check_command, check_success
+from harness.commands import BINARY, check_command, check_success
 from harness.files import write_file
 from harness.mount_requests import apply_seal_batch
 from harness.scenario import run_scenario
 
+PREVIOUS_BINARY = os.environ.get("SHINGLEFS_PREVIOUS")
+
 
 def check_cluster(cluster):
+    cluster.binary = BINARY
+    cluster.upgrade_mount()
     mount = cluster.mounts[0]
     for name in "first/a", "first/b", "second":
         os.makedirs(f"{mount}/{name}")
@@ -31,12 +35,12 @@ def check_cluster(cluster):
 
     os.chmod(path := f"{mount}/first/a/internal", 0o755)
     assert get_outcome(apply_seal_batch, path, [], True) == "ENOTDIR"
-    if old_binary := os.environ.get("SHINGLEFS_PREVIOUS"):
-        check_command(old_binary, "upgrade", "mount", mount)
+    if PREVIOUS_BINARY:
+        check_command(PREVIOUS_BINARY, "upgrade", "mount", mount)
         apply_seal_batch(path, [], True)
         cluster.upgrade_mount()
         check_success(cluster.run_binary("tree", "unseal", f"{mount}/first"))
     check_success(cluster.run_binary("tree", "remove", f"{mount}/first"))
 
 
-run_scenario(check_cluster, nodes=5, mounts=1, drive_model="none")
+run_scenario(check_cluster, binary=PREVIOUS_BINARY or BINARY, nodes=5, mounts=1, drive_model="none")

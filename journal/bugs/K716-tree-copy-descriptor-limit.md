@@ -1,0 +1,13 @@
+# K716: `tree copy` failed under a limit of 1,024 descriptors
+
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** A copy of 3,000 small files exited with 1 after `EMFILE`.
+
+**Cause.** Up to 768 files and 128 directories were open at once, whatever the limit.
+
+**Fix.** Blocking calls, unnamed copies and directories each get at most a quarter of `RLIMIT_NOFILE`. The last quarter is for their ancestors.
+
+**Cost.** Less concurrency under a low limit. A batch still takes 64 descriptors, and each level of a deep tree takes up to three.
+
+**Tests.** `trees/copy_fits_descriptor_limit.py`.

@@ -58,9 +58,13 @@ impl LoopbackFile {
     pub async fn find(cache: &Arc<PageCache>) -> Option<Self> {
         let kernel = cache.kernel.clone();
         let lookup = run_kernel_call(move || kernel.loopback.look_up_directory());
-        let result = tokio::time::timeout(DIRECTORY_LOOKUP_TIMEOUT, lookup).await;
+        let is_found = tokio::select! {
+            biased;
+            result = tokio::time::timeout(DIRECTORY_LOOKUP_TIMEOUT, lookup) => matches!(result, Ok(Ok(()))),
+            () = cache.kernel.loopback.wait_for_blocked_lookup(DIRECTORY_LOOKUP_TIMEOUT) => false,
+        };
         let (cache, mut descriptor_link) = (cache.clone(), None);
-        if !matches!(result, Ok(Ok(()))) {
+        if !is_found {
             let cache = cache.clone();
             let search = run_kernel_call(move || Ok(cache.find_descriptor_link()));
             descriptor_link = Some(search.await.ok()??);

@@ -22,6 +22,7 @@ use rustix::fs::{AtFlags, CWD, StatxFlags};
 use serde::{Deserialize, Serialize};
 use shinglefs_client::{Record, RecordKind, RecordStore, RecordValue};
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::convert::GENERATION;
@@ -47,6 +48,8 @@ pub struct Loopback {
     pub mount_point: Arc<MountPoint>,
     directory_name: PathBuf,
     lookup_count: Mutex<u64>,
+    /// When a call first needed the directory, since the kernel last held it.
+    miss_time: Mutex<Option<Instant>>,
     record: Record,
     /// The calls in progress, by thread id.
     calls: RwLock<FxHashMap<u32, LoopbackCall>>,
@@ -143,6 +146,7 @@ impl Loopback {
             record: store.add_record(&name, counters),
             directory_name: name.0.into(),
             lookup_count: counters[0].into(),
+            miss_time: Mutex::default(),
             calls: RwLock::default(),
         }
     }
@@ -157,6 +161,23 @@ impl Loopback {
         let mut count = self.lookup_count.lock();
         *count = count.saturating_add_signed(difference);
         self.record.set_counter(0, *count);
+        *self.miss_time.lock() = None;
+    }
+
+    /// Returns once the directory's lookup has been waiting for `duration`, presumably for the root's lock.
+    /// Its holder may be the caller of a request, and each caller that is queued for it would wait again.
+    pub async fn wait_for_blocked_lookup(&self, duration: Duration) {
+        let miss_time = {
+            let count = self.lookup_count.lock();
+            (*count == 0).then(|| *self.miss_time.lock().get_or_insert_with(Instant::now))
+        };
+        if let Some(miss_time) = miss_time {
+            sleep_until(miss_time + duration).await;
+            if !self.has_directory() {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     /// The path is relative to the mount point.

@@ -22,7 +22,7 @@ use crate::convert::{RequestResult, to_entry_error};
 use crate::inodes::aliases::Location;
 use crate::inodes::permissions::KernelPermissions;
 use crate::inodes::table::InodeTable;
-use crate::kernel::node_calls::NodeCalls;
+use crate::kernel::node_calls::{LONG_LOCK_TIMEOUT, NodeCalls};
 
 pub const STICKY_BIT: u16 = 0o1000;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -76,7 +76,13 @@ impl PermissionChecker {
         };
         // A stalled write delays the callers of its file only once.
         let deadline = state.forced_time.unwrap_or_else(Instant::now) + timeout;
-        let _ = tokio::time::timeout_at(deadline.into(), Box::pin(update)).await;
+        let loopback = &self.calls.kernel.loopback;
+        let blockage = Box::pin(loopback.wait_for_blocked_lookup(LONG_LOCK_TIMEOUT));
+        tokio::select! {
+            biased;
+            _ = tokio::time::timeout_at(deadline.into(), Box::pin(update)) => {}
+            () = blockage, if kind != FileKind::Directory => {}
+        }
     }
 
     /// It does not wait, because the caller of the request may hold the inode's lock.

@@ -153,10 +153,7 @@ impl Mount {
         };
         // A drain may have preceded the end of the mount.
         services.dispatcher.gate.reopen();
-        let publisher = &services.publisher;
-        let result = publisher
-            .collect_stores(publisher.list_mapped_files())
-            .await;
+        let result = takeover::drain::collect_final_stores(&services).await;
         result.map_err(|error| io::Error::from_raw_os_error(error.0.code()))
     }
 

@@ -7,14 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, stream};
 use rangemap::RangeSet;
 use shinglefs_protocol::InodeId;
 use tokio::time::{sleep, timeout};
 
 use crate::cache::cached_writes::CachedWrite;
 use crate::cache::open_record::OpenRecord;
-use crate::cache::pages::{WHOLE_FILE, round_to_pages};
+use crate::cache::pages::{PageCache, WHOLE_FILE, round_to_pages};
+use crate::cache::racing_requests::LOCKED_PAGE_TIMEOUT;
 use crate::convert::RequestResult;
+use crate::kernel::notify::MAX_WRITE_BACK_COUNT;
 use crate::mount::services::Services;
 use crate::requests::open_file::OpenFile;
 use crate::takeover::appends::end_appends;
@@ -58,11 +61,7 @@ async fn run_steps(services: &Arc<Services>, step: &mut &'static str) -> io::Res
 
     // Most of the work is done while requests are still served.
     *step = "the commit of the buffered writes";
-    let publisher = &services.publisher;
-    (publisher
-        .collect_stores(publisher.list_mapped_files())
-        .await)
-        .map_err(to_io_error)?;
+    collect_final_stores(services).await.map_err(to_io_error)?;
     client.wait_for_all_commits().await;
 
     *step = "the wait for the calls in progress";
@@ -101,6 +100,24 @@ async fn run_steps(services: &Arc<Services>, step: &mut &'static str) -> io::Res
         ))),
         None => Ok(()),
     }
+}
+
+/// Moves all stores into the write buffer, for a worker that is about to end and so needs no cached page.
+pub async fn collect_final_stores(services: &Services) -> RequestResult<()> {
+    let files = services.publisher.list_mapped_files();
+    // An invalidation needs no loopback call. But it can wait for a locked page, which a write-back skips.
+    if files.len() > MAX_WRITE_BACK_COUNT {
+        let caches = files
+            .into_iter()
+            .filter_map(|inode| services.nodes.find_cache(inode));
+        let drop_pages = |cache: Arc<PageCache>| async move {
+            let _ = timeout(LOCKED_PAGE_TIMEOUT, cache.start_invalidation(WHOLE_FILE)).await;
+        };
+        (stream::iter(caches).for_each_concurrent(MAX_WRITE_BACK_COUNT, drop_pages)).await;
+    }
+    (services.publisher)
+        .collect_stores(services.publisher.list_mapped_files())
+        .await
 }
 
 async fn wait_for_requests(gate: &RequestGate, class: RequestClass) -> u64 {

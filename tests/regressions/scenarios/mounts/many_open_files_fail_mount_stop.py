@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K693
 """With thousands of O_RDWR files open in one process, SIGTERM does not commit within 20 s on a
 healthy cluster, although only one small file has buffered writes. The mount exits with an error.

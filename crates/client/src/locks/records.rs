@@ -140,6 +140,10 @@ impl InheritedLocks {
         self.records.is_empty()
     }
 
+    pub fn has_locks_on(&self, shard: ShardId) -> bool {
+        self.records.keys().any(|inode| inode.shard() == shard)
+    }
+
     /// Lists the handles through which exclusive locks have been set.
     pub fn list_exclusive_file_ids(&self) -> BTreeSet<u64> {
         let locks = self.records.values().flat_map(|record| &record.locks);
@@ -149,12 +153,19 @@ impl InheritedLocks {
     }
 
     /// Gives the open inodes of `shard` their locks, or the ended session of lost ones, and releases all others.
+    /// Lock requests on `open_inodes` wait for that, because it could release what they have taken.
     pub fn adopt_locks(
         &self,
         client: Client,
         shard: ShardId,
         replacement: SessionReplacement,
+        open_inodes: &BTreeSet<InodeId>,
     ) -> impl Future<Output = ()> + use<> {
+        let open_inodes = open_inodes.iter().filter(|inode| inode.shard() == shard);
+        let order_guards = Vec::from_iter(open_inodes.filter_map(|inode| {
+            let order = client.find_open_inode(*inode)?.locks.request_order.clone();
+            order.try_lock_owned().ok()
+        }));
         let mut records = BTreeMap::new();
         for record in self
             .records
@@ -168,7 +179,7 @@ impl InheritedLocks {
             records.extend(inode.map(|inode| (record.inode, (inode, record.clone(), open_locks))));
         }
         async move {
-            let replaced = replacement.await;
+            let (_order_guards, replaced) = (order_guards, replacement.await);
             let mut actual_locks = BTreeMap::<_, Vec<_>>::new();
             for (inode, lock) in &replaced.locks {
                 actual_locks.entry(*inode).or_default().push(*lock);

@@ -12,7 +12,7 @@ use std::ops::Range;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use shinglefs_protocol::segment::Lifetime;
-use shinglefs_protocol::{Error, FileError, InodeId};
+use shinglefs_protocol::{Error, FileError, InodeId, ShardId};
 use shinglefs_session::MAX_MUTATION_DELAY;
 use tokio::time::timeout;
 
@@ -79,15 +79,19 @@ impl Client {
     /// Replaces the sessions of the mounts `predecessor_ids`, and returns the files of `descriptions`. The
     /// writes that `records` shows as uncommitted count as dropped.
     ///
-    /// It must be the first use of this client, and waits for the shards of those files. Also returns a
-    /// handle of each of `directories`.
+    /// It must be the first use of this client, and waits without a timeout only for the shards with locks.
+    /// Also returns a handle of each of `directories`, and the shards whose files have current attributes.
     pub async fn take_over(
         &self,
         predecessor_ids: &[u64],
         records: &InheritedRecords,
         descriptions: &[FileDescription],
         directories: &[InodeId],
-    ) -> io::Result<(Vec<File>, BTreeMap<InodeId, crate::OpenHandle>)> {
+    ) -> io::Result<(
+        Vec<File>,
+        BTreeMap<InodeId, crate::OpenHandle>,
+        BTreeSet<ShardId>,
+    )> {
         let locks = InheritedLocks::new(records.list_values::<RecordedLocks>()?, descriptions);
         let mut writes = InheritedWrites::new(records, locks.list_exclusive_file_ids())?;
         let mut inode_descriptions = BTreeMap::<_, Vec<_>>::new();
@@ -111,16 +115,35 @@ impl Client {
         let sessions = &self.state.sessions;
         let (handles, replacements) = sessions.replace_sessions(predecessor_ids, &inodes);
 
-        let open_inode = |inode| async move { (inode, sessions.open_file(inode).await.ok()) };
+        // While it held an exclusive lock, each mutation of a predecessor had this deadline.
+        let shards = BTreeSet::from_iter(inodes.iter().map(|inode| inode.shard()));
+        let awaited_replacements = (replacements.iter())
+            .filter(|(shard, _)| !locks.is_empty() || shards.contains(shard))
+            .map(|(_, replacement)| replacement.clone());
+        let _ = timeout(MAX_MUTATION_DELAY, join_all(awaited_replacements)).await;
+        // Only the reply of its shard shows whether a lock is still held.
+        let is_awaited = |shard| replacements[&shard].peek().is_some() || locks.has_locks_on(shard);
+        let awaited_shards =
+            BTreeSet::from_iter(shards.into_iter().filter(|shard| is_awaited(*shard)));
+        let is_deferred = |inode: InodeId| !awaited_shards.contains(&inode.shard());
+
+        let open_inode = |inode| async move {
+            match is_deferred(inode) {
+                true => (inode, None),
+                false => (inode, sessions.open_file(inode).await.ok()),
+            }
+        };
         let pages = stream::iter(files).map(open_inode);
         let pages: Vec<_> = pages.buffered(MAX_CONCURRENT_OPEN_COUNT).collect().await;
-        let mut files = BTreeMap::new();
+        let (mut files, pipeline) = (BTreeMap::new(), &self.state.pipeline);
         for (inode, page) in pages {
             let descriptions = inode_descriptions.remove(&inode).unwrap_or_default();
             let (attributes, lifetime) = match (page, descriptions.first()) {
-                (Some((_, page)), _) => (page.attributes, page.lifetime),
-                (None, Some(description)) => (description.attributes, Lifetime::default()),
-                (None, None) => continue,
+                (Some((_, page)), _) => (Some(page.attributes), page.lifetime),
+                (None, None) if !is_deferred(inode) => continue,
+                (None, description) => {
+                    (description.map(|file| file.attributes), Lifetime::default())
+                }
             };
             let mut open_files = |descriptions: Vec<&FileDescription>| {
                 for description in descriptions {
@@ -128,6 +151,7 @@ impl Client {
                         true => Access::ReadWrite,
                         false => Access::ReadOnly,
                     };
+                    let attributes = attributes.unwrap_or(description.attributes);
                     let (inode, _) =
                         self.register_handle(handles[&inode].clone(), attributes, lifetime, access);
                     files.insert(description.id, File::new(inode, description.id, access));
@@ -137,20 +161,21 @@ impl Client {
             let (failed, others) = (descriptions.into_iter())
                 .partition(|description| writes.has_drop_after(inode, description.drop_count));
             open_files(failed);
-            writes.record_drops(&self.state.pipeline, &attributes, lifetime);
+            let current_attributes = attributes.filter(|_| !is_deferred(inode));
+            let data_version = current_attributes.map(|attributes| attributes.data_version);
+            writes.record_drops(pipeline, inode, data_version, lifetime);
             open_files(others);
+            if is_deferred(inode) {
+                pipeline.access_dropped_writes(inode, |record| record.forget_version());
+                tokio::spawn(self.clone().refresh_inherited_file(inode));
+            }
         }
         // A resent release can name any earlier id. The mount id is random.
         (self.state.open_inodes.lock()).skip_file_ids(self.mount_id() >> 2);
 
-        if !locks.is_empty() {
-            // While it held an exclusive lock, each mutation of a predecessor had this deadline.
-            let _ = timeout(MAX_MUTATION_DELAY, join_all(replacements.values().cloned())).await;
-        }
-        let shards = BTreeSet::from_iter(inodes.iter().map(|inode| inode.shard()));
         let adoptions = replacements.into_iter().filter_map(|(shard, replacement)| {
-            let adoption = locks.adopt_locks(self.clone(), shard, replacement);
-            match shards.contains(&shard) {
+            let adoption = locks.adopt_locks(self.clone(), shard, replacement, &inodes);
+            match awaited_shards.contains(&shard) {
                 true => Some(adoption),
                 false => {
                     tokio::spawn(adoption);
@@ -162,6 +187,17 @@ impl Client {
         let take_file = |description: &FileDescription| files.remove(&description.id);
         let files = descriptions.iter().map(take_file).collect::<Option<_>>();
         let files = files.ok_or_else(|| io::Error::other("two records have one handle"))?;
-        Ok((files, handles))
+        Ok((files, handles, awaited_shards))
+    }
+
+    /// Waits for the shard of a file that has been continued with its recorded attributes.
+    async fn refresh_inherited_file(self, inode: InodeId) {
+        let data_version = match self.state.sessions.open_file(inode).await {
+            Ok((_, page)) => self.observe_attributes(page.attributes, None).data_version,
+            Err(Error::File(FileError::StaleInode)) => 0,
+            Err(_) => return,
+        };
+        (self.state.pipeline)
+            .access_dropped_writes(inode, |record| record.resolve_version(data_version));
     }
 }

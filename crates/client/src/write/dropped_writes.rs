@@ -16,6 +16,9 @@ use super::records::{DropDetails, RecordedDrops};
 /// A record for a successor has one range instead of more than these.
 const MAX_RECORDED_RANGE_COUNT: usize = 64;
 
+/// Stands for the data version of a file whose shard has not answered since the takeover.
+pub(crate) const UNKNOWN_VERSION: u64 = u64::MAX;
+
 /// How an application has learned of a drop.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ErrorReport {
@@ -94,7 +97,7 @@ impl DroppedWrites {
     fn count_drop(&mut self, error: Error, data_version: u64) {
         self.drop_count += 1;
         self.failed_writer_count = self.writer_count;
-        self.drop_version = data_version;
+        self.drop_version = self.drop_version.max(data_version);
         (self.error, self.report) = (Some(error), ErrorReport::None);
     }
 
@@ -131,9 +134,21 @@ impl DroppedWrites {
         self.ranges.extend(drops.ranges);
         self.has_appends = drops.appended_bytes.is_some();
         self.appended_bytes = drops.appended_bytes.unwrap_or(0);
-        self.count_drop(drops.error, details.data_version.unwrap_or(data_version));
+        let drop_version = details.data_version.unwrap_or(UNKNOWN_VERSION);
+        self.count_drop(drops.error, drop_version.min(data_version));
         if drops.is_reported {
             self.report = ErrorReport::Explicit;
+        }
+    }
+
+    /// No change replaces the earlier and later drops until [`Self::resolve_version`].
+    pub(crate) fn forget_version(&mut self) {
+        self.drop_version = UNKNOWN_VERSION;
+    }
+
+    pub(crate) fn resolve_version(&mut self, data_version: u64) {
+        if self.drop_version == UNKNOWN_VERSION {
+            self.drop_version = data_version;
         }
     }
 
@@ -153,7 +168,7 @@ impl DroppedWrites {
 
     /// Returns the data version at the latest drop, and the number of drops, if the file is incomplete.
     pub fn get_latest_drop(&self) -> Option<(u64, u64)> {
-        self.is_incomplete()
+        (self.is_incomplete() && self.drop_version != UNKNOWN_VERSION)
             .then_some((self.drop_version, self.drop_count))
     }
 
@@ -162,7 +177,7 @@ impl DroppedWrites {
         if self.is_incomplete() {
             self.local_version = self.local_version.max(data_version);
         }
-        if self.drop_version + 1 == data_version {
+        if self.drop_version.checked_add(1) == Some(data_version) {
             self.drop_version = data_version;
         }
     }

@@ -8,10 +8,10 @@ use std::io;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use shinglefs_protocol::file::Attributes;
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{Error, InodeId};
 
+use super::dropped_writes::UNKNOWN_VERSION;
 use super::file_state::FileState;
 use super::{FileBuffer, WritePipeline, WritePosition};
 use crate::takeover::records::{InheritedRecords, Record, RecordKind, RecordStore, RecordValue};
@@ -253,14 +253,14 @@ impl InheritedWrites {
         (self.drops.get(&inode)).is_some_and(|(drops, _)| drops.drop_count > drop_count)
     }
 
-    /// `attributes` follow the end of the predecessor's sessions.
+    /// `data_version` follows the end of the predecessor's sessions, and is `None` if the shard has not answered.
     pub fn record_drops(
         &self,
         pipeline: &WritePipeline,
-        attributes: &Attributes,
+        inode: InodeId,
+        data_version: Option<u64>,
         lifetime: Lifetime,
     ) {
-        let inode = attributes.inode;
         let Some(value @ (drops, _)) = self.drops.get(&inode) else {
             return;
         };
@@ -269,7 +269,8 @@ impl InheritedWrites {
         }
         let buffer = pipeline.open_buffer(inode, lifetime);
         buffer.0.shard.change_file(inode, |file| {
-            (file.dropped_writes).restore_drops(value.clone(), attributes.data_version);
+            (file.dropped_writes)
+                .restore_drops(value.clone(), data_version.unwrap_or(UNKNOWN_VERSION));
         });
     }
 }

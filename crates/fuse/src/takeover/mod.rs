@@ -113,7 +113,7 @@ pub fn find_opened_handle(services: &Services, request_id: RequestId) -> Option<
         .find_map(|(handle, open)| is_match(open).then_some(FileHandle(*handle)))
 }
 
-/// Call it before the first request is read. It waits for the shards of the open files.
+/// Call it before the first request is read. It waits for the shards of the locked files.
 pub async fn take_over(
     services: &Arc<Services>, queue: QueueSettings, mut inheritance: Inheritance,
 ) -> io::Result<()> {
@@ -143,7 +143,7 @@ pub async fn take_over(
     }));
     let directories = records.list_values::<RecordedDirectoryHandle>()?;
     let directory_inodes = Vec::from_iter(directories.iter().map(|(handle, _)| handle.inode));
-    let (files, shard_handles) = (services.client)
+    let (files, shard_handles, current_shards) = (services.client)
         .take_over(
             &inheritance.mount_ids,
             records,
@@ -165,10 +165,15 @@ pub async fn take_over(
     for (value, counters) in records.list_values::<RecordedFile>()? {
         let cache = services.nodes.find_cache(value.inode);
         if let Some((cache, size_bytes)) = cache.zip(sizes.get(&value.inode)) {
+            // The size from the open is no bound for what the kernel has.
+            let size_bytes = match current_shards.contains(&value.inode.shard()) {
+                true => *size_bytes,
+                false => value.stable_size_bytes.max(counters[1]),
+            };
             (cache.state.lock()).adopt_record(
                 services.client.records(),
                 (value, counters),
-                *size_bytes,
+                size_bytes,
             );
         }
     }

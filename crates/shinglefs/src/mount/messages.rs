@@ -49,11 +49,29 @@ pub enum WorkerCommand {
     Stop,
 }
 
+/// Protocol versions.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WorkerVersions {
+    /// The latest of the worker's binary.
+    pub max: u16,
+    /// That of the cluster when the worker connected.
+    pub active: u16,
+}
+
+impl Default for WorkerVersions {
+    /// Those of release 7321e86e, which does not report them.
+    fn default() -> Self {
+        Self { max: 9, active: 9 }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum WorkerReport {
     /// It has a pipe that closes when the worker is killed, also if one of its threads cannot exit.
     Prepared {
         mount_id: u64,
+        #[serde(default)]
+        versions: WorkerVersions,
     },
     /// It has the worker's records, and precedes its first request.
     Serving,

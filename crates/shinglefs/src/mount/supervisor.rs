@@ -41,6 +41,8 @@ const MAX_FAILURE_COUNT: u32 = 6;
 pub const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A worker without the cluster's active version can commit only through the connections that it still has.
+const REFUSED_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// A session outlasts its worker by 30 s, unless a successor replaces it.
 const MAX_PREDECESSOR_COUNT: usize = 256;
 
@@ -273,6 +275,16 @@ impl Supervisor {
         self.start_serving().await
     }
 
+    /// A worker that has failed to take over may have read requests, to drop the mapped pages.
+    async fn end_failed_worker(&mut self) -> Result<()> {
+        self.worker.send_signal(Signal::KILL);
+        if self.worker.device.is_some() && self.connection.info.can_resend_requests() {
+            self.worker.wait_for_end().await;
+            self.recover_requests(true).await?;
+        }
+        Ok(())
+    }
+
     async fn start_replacement(&mut self, executable: Arc<File>) -> Result<()> {
         let mut failure_count = 0;
         while let Err(error) = self.try_start_replacement(executable.clone()).await {
@@ -283,12 +295,7 @@ impl Supervisor {
                 return Err(error.context("cannot replace the worker"));
             }
             tracing::error!("cannot replace the worker: {error:#}");
-            self.worker.send_signal(Signal::KILL);
-            // It may have read requests to drop the mapped pages.
-            if self.worker.device.is_some() && self.connection.info.can_resend_requests() {
-                self.worker.wait_for_end().await;
-                self.recover_requests(true).await?;
-            }
+            self.end_failed_worker().await?;
             sleep((RETRY_DELAY * failure_count).max(MIN_RETRY_DELAY)).await;
         }
         Ok(())
@@ -302,7 +309,7 @@ impl Supervisor {
         }
         let channel = register_descriptor(channel)?;
         let result = match self.prepare_upgrade(&channel).await {
-            Ok(worker) => self.switch_worker(worker).await?,
+            Ok((worker, is_drained)) => self.switch_worker(worker, is_drained).await?,
             Err(error) => Err(error.context("the old worker continues")),
         };
         match &result {
@@ -313,8 +320,8 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Returns the prepared successor, once the worker has drained.
-    async fn prepare_upgrade(&self, channel: &AsyncFd<Channel>) -> Result<WorkerProcess> {
+    /// Returns the prepared successor and whether the worker has drained, which only a refused one need not.
+    async fn prepare_upgrade(&self, channel: &AsyncFd<Channel>) -> Result<(WorkerProcess, bool)> {
         let request = timeout(REQUEST_TIMEOUT, wait_for_message(channel)).await??;
         let (ControlRequest::Upgrade, mut files) = request.context("the command has ended")?;
         ensure!(
@@ -335,28 +342,48 @@ impl Supervisor {
             }
             () = self.worker.wait_for_end() => Err(anyhow!("the worker has ended meanwhile")),
         };
-        if result.is_ok() {
+        if result.is_ok() && self.worker.versions.max < successor.versions.active {
+            let drain = timeout(REFUSED_DRAIN_TIMEOUT, self.worker.drain()).await;
+            let is_drained = matches!(drain, Ok(Ok(())));
+            if !is_drained {
+                tracing::error!(
+                    "the cluster refuses worker {}, which cannot commit its writes",
+                    self.worker.process_id
+                );
+            }
+            return Ok((successor, is_drained));
+        } else if result.is_ok() {
             result = self.worker.drain().await.context("cannot drain the worker");
         }
         if result.is_err() {
             successor.kill_process().await;
         }
-        result.map(|()| successor)
+        result.map(|()| (successor, true))
     }
 
     /// The inner error is that of a `successor` that has been replaced by the old binary.
-    async fn switch_worker(&mut self, successor: WorkerProcess) -> Result<Result<()>> {
-        self.is_predecessor_drained = true;
+    async fn switch_worker(
+        &mut self,
+        successor: WorkerProcess,
+        is_drained: bool,
+    ) -> Result<Result<()>> {
+        self.is_predecessor_drained = is_drained;
         self.worker.stop_and_kill().await;
         self.recover_requests(true).await?;
-        let old_executable = std::mem::replace(&mut self.worker, successor)
-            .executable
-            .clone();
+        // The old binary of a refused worker would never connect.
+        let is_refused = self.worker.versions.max < successor.versions.active;
+        let fallback = if is_refused { &successor } else { &self.worker };
+        let fallback_executable = fallback.executable.clone();
+        self.worker = successor;
         let Err(error) = self.start_serving().await else {
             self.crash_count = 0;
             return Ok(Ok(()));
         };
-        self.start_replacement(old_executable).await?;
+        self.end_failed_worker().await?;
+        self.start_replacement(fallback_executable).await?;
+        if is_refused {
+            return Ok(Ok(()));
+        }
         Ok(Err(error.context(
             "the new worker cannot take over, so the old binary continues",
         )))

@@ -10,16 +10,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use shinglefs_client::{Client, InheritedRecords};
 use shinglefs_fuse::{
     ConnectionInfo, Inheritance, Mount, MountOptions, MountRoot, PreparedMount, check_cluster,
     check_mount_flags, create_marker,
 };
 use shinglefs_protocol::activity::MountIdentity;
+use shinglefs_protocol::file::GetBatchAttributes;
+use shinglefs_protocol::version::VersionRange;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::messages::{WorkerCommand, WorkerReport, take_descriptor};
+use super::messages::{WorkerCommand, WorkerReport, WorkerVersions, take_descriptor};
 use super::supervisor_link::{SupervisorLink, create_liveness_pipe, exit_on_crash};
 use super::upgrade_relay::guard_supervisor;
 use super::{
@@ -31,6 +33,8 @@ use crate::process::{exit_with_code, run_on_workers};
 
 /// Calls wait for the cluster without a limit, and so does the replacement of their worker.
 const REPLACEMENT_TIMEOUT: Period = Period(Duration::from_secs(u32::MAX as u64));
+/// It exceeds an election.
+const SHARD_TIMEOUT: Duration = Duration::from_secs(15);
 /// Earlier ones have been removed from the list of mounts already, or have expired.
 const REPORTED_PREDECESSOR_COUNT: usize = 8;
 const EVICTION_MESSAGE: &str = "an administrator has evicted this mount";
@@ -59,6 +63,23 @@ pub fn run_worker(arguments: &MountArguments) -> Result<()> {
             }
         }
     })
+}
+
+/// A takeover can wait for a shard, while no worker serves the others.
+async fn check_shards(client: &Client) -> Result<()> {
+    let cluster = client.cluster();
+    let check_shard = |shard| async move {
+        let request = GetBatchAttributes {
+            shard,
+            inodes: Vec::new(),
+        };
+        let result = cluster
+            .call_shard_with_timeout(&request, SHARD_TIMEOUT)
+            .await;
+        result.with_context(|| format!("{shard} does not answer; upgrade once it does"))
+    };
+    try_join_all(cluster.get_map().list_shards().map(check_shard)).await?;
+    Ok(())
 }
 
 /// Does all that can fail while a predecessor still runs.
@@ -95,6 +116,9 @@ async fn prepare_worker(
     if let Some((connection, records)) = predecessor {
         let cluster = client.cluster().get_map().parameters.cluster;
         check_cluster(connection, &records, cluster, !is_replacement)?;
+        if !is_replacement {
+            check_shards(&client).await?;
+        }
     } else {
         let path = &arguments.flags.subdirectory;
         options.root = timeout(arguments.timeout.0, MountRoot::resolve_path(&client, path))
@@ -103,8 +127,12 @@ async fn prepare_worker(
             .with_context(|| format!("cannot mount the subdirectory {path:?}"))?;
     }
     let mount_id = client.mount_id();
+    let versions = WorkerVersions {
+        max: VersionRange::get_supported().max,
+        active: client.cluster().get_map().active_protocol_version,
+    };
     link.send_report(
-        &WorkerReport::Prepared { mount_id },
+        &WorkerReport::Prepared { mount_id, versions },
         &[create_liveness_pipe()?.as_fd()],
     )?;
     Ok((client, options))

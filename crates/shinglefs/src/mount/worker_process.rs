@@ -17,8 +17,8 @@ use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{
-    CRASH_EXIT_CODE, Channel, WorkerCommand, WorkerReport, register_descriptor, take_descriptor,
-    wait_for_message,
+    CRASH_EXIT_CODE, Channel, WorkerCommand, WorkerReport, WorkerVersions, register_descriptor,
+    take_descriptor, wait_for_message,
 };
 
 /// After this time, the remaining threads of a killed worker are taken to wait for its own requests.
@@ -35,6 +35,7 @@ pub struct WorkerProcess {
     pub executable: Arc<File>,
     pub process_id: u32,
     pub mount_id: u64,
+    pub versions: WorkerVersions,
     /// Its clone of `/dev/fuse`, whose unanswered requests outlive the process while this is open.
     pub device: Option<OwnedFd>,
     child: Child,
@@ -72,6 +73,7 @@ impl WorkerProcess {
             executable,
             process_id: child.id().context("a new worker has no process id")?,
             mount_id: 0,
+            versions: WorkerVersions::default(),
             device: None,
             child,
             channel: register_descriptor(channel)?,
@@ -186,9 +188,9 @@ impl WorkerProcess {
     pub async fn prepare(&mut self, command: &WorkerCommand, records: Option<&File>) -> Result<()> {
         self.send_command(command, &Vec::from_iter(records.map(File::as_fd)));
         match self.wait_for_report().await? {
-            (WorkerReport::Prepared { mount_id }, mut files) => {
+            (WorkerReport::Prepared { mount_id, versions }, mut files) => {
                 self.liveness_pipe = Some(register_descriptor(take_descriptor(&mut files)?)?);
-                self.mount_id = mount_id;
+                (self.mount_id, self.versions) = (mount_id, versions);
                 Ok(())
             }
             (report, _) => bail!("a worker has answered {command:?} with {report:?}"),

@@ -80,18 +80,18 @@ pub(crate) fn remove_other_entries(
     removal.boxed()
 }
 
-/// Removes the extended attributes of `directory` whose names are not in `kept_xattrs`.
+/// Removes the extended attributes of `directory` that `kept_xattrs` lacks or has with another value.
+/// The old and the new values together may exceed the limit of an inode.
 pub(crate) async fn remove_other_xattrs(
     client: &Client,
     directory: InodeId,
     kept_xattrs: &[(Bytes, Bytes)],
 ) -> shinglefs_protocol::Result<()> {
-    for (name, _) in client.get_xattrs(directory).await? {
-        if is_xattr_supported(&name) && kept_xattrs.iter().all(|(kept_name, _)| *kept_name != name)
-        {
+    for xattr in client.get_xattrs(directory).await? {
+        if is_xattr_supported(&xattr.0) && !kept_xattrs.contains(&xattr) {
             let request = SetXattr {
                 inode: directory,
-                name,
+                name: xattr.0,
                 value: None,
                 precondition: XattrPrecondition::None,
             };

@@ -279,7 +279,7 @@ impl MetadataService {
         self.add_route(router, ReadService::list_columns);
         self.add_route(router, ReadService::list_inodes);
         self.add_route(router, ReadService::find_name);
-        self.add_route(router, MutationService::repair_namespace);
+        self.add_route(router, SealService::repair_namespace);
         self.add_route(router, ReadService::get_loss_time);
         self.add_route(router, ReadService::list_link_changes);
         self.add_route(router, ReadService::list_applied_transactions);

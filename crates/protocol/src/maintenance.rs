@@ -183,6 +183,12 @@ pub enum NamespaceRepair {
     },
     /// Clears the result of [`GetLossTime`].
     FinishRecovery,
+    /// Removes the seals that others than `directories` have on a file. It needs protocol version 10.
+    KeepSeals {
+        inode: InodeId,
+        expected_change_time: Timestamp,
+        directories: Vec<InodeId>,
+    },
 }
 
 /// Returns the time after which a restored shard has lost its changes, in nanoseconds since the epoch.

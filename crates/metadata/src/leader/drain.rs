@@ -15,7 +15,7 @@ use shinglefs_protocol::segment::{Extent, Segment};
 use shinglefs_protocol::{DriveId, Error, InodeId, PARITY_COLUMN_COUNT, Result, SegmentId};
 
 use super::context::{BACKGROUND_DRIVE_TIMEOUT, LeaderContext};
-use crate::state::ShardState;
+use crate::state::{ShardState, ZoneTask};
 
 /// Of a zone with more lost blocks, this many evenly spaced ones are read.
 const MAX_PROBED_BLOCK_COUNT: usize = 64;
@@ -38,6 +38,7 @@ impl DrainService {
             self.context.cluster.get_map(),
             self.context.group.read(ShardState::clone),
         );
+        self.check_preserved_zones(&state, &map, drive)?;
         let dependency = find_recorded_dependency(
             &state,
             &DrainRule::new(&map, &self.context.cluster.get_usage()),
@@ -79,6 +80,27 @@ impl DrainService {
             }
         }
         Ok(None)
+    }
+
+    /// No drain moves the freed zones to which the preserved state of a divergent replica refers.
+    fn check_preserved_zones(
+        &self,
+        state: &ShardState,
+        map: &ClusterMap,
+        drive: DriveId,
+    ) -> Result<()> {
+        let max_pinned = self.context.get_max_pinned_allocation();
+        let is_preserved = |(zone, task): (&ColumnLocation, &ZoneTask)| {
+            zone.drive == drive && *task == ZoneTask::Reset && Some(zone.allocation) <= max_pinned
+        };
+        if map.is_drive_draining(drive) && state.segments.zone_tasks().iter().any(is_preserved) {
+            return Err(Error::InvalidRequest {
+                reason: format!(
+                    "{drive} has zones that a divergent replica may need; first resolve the difference that `shinglefs status` reports"
+                ),
+            });
+        }
+        Ok(())
     }
 
     /// Whether `zone` may hold the only valid copy of a block in an undecodable codeword.
@@ -251,7 +273,7 @@ fn find_recorded_dependency(
     drive: DriveId,
 ) -> Option<DriveDependency> {
     let restorable_segments = LazyCell::new(|| list_restorable_segments(state, rule, drive));
-    // The copies of the metadata are replaced within a period, so no drain waits for their segments.
+    // `drain --wait` and `remove` replace the copies of the metadata, so no drain waits for their segments.
     let pins = &state.trash.pins;
     let mut segments = (state.segments.list_drive_segments(drive))
         .filter(|segment| !pins.is_retained(segment.layout.id));

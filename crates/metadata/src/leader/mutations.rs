@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
-use shinglefs_protocol::maintenance::{RelocateExtents, RepairNamespace};
+use shinglefs_protocol::maintenance::RelocateExtents;
 use shinglefs_protocol::session::{Mutation, RequestId, SessionRequest, TermTime};
 use shinglefs_protocol::{Error, FileError, Result, SessionId, codec};
 use tokio::sync::Semaphore;
@@ -89,12 +89,6 @@ impl MutationService {
                 return Ok(result);
             }
         }
-    }
-
-    pub async fn repair_namespace(self: Arc<Self>, request: RepairNamespace) -> Result<()> {
-        self.context
-            .commit_action(Action::RepairNamespace(request.repairs))
-            .await
     }
 
     pub async fn relocate_extents(

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use shinglefs_protocol::maintenance::RepairNamespace;
 use shinglefs_protocol::seal::{ChangeSeals, MAX_SEAL_COUNT};
 use shinglefs_protocol::session::RequestId;
 use shinglefs_protocol::{FileError, InodeId, Result};
@@ -13,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::context::LeaderContext;
 use super::mutations::MutationService;
 use super::range_leases::RangeLeases;
-use crate::state::{Change, ReadScope, RequestResult};
+use crate::state::{Action, Change, ReadScope, RequestResult};
 
 const SESSION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -75,12 +76,26 @@ impl SealService {
         }
     }
 
-    /// Runs `change`, which waits for each holder of the sealed inodes' lease until it answers or has no session.
+    /// A repair may change sealed inodes.
+    pub async fn repair_namespace(self: Arc<Self>, request: RepairNamespace) -> Result<()> {
+        let change = (self.context).commit_action(Action::RepairNamespace(request.repairs));
+        self.change_sealed_inodes(&[], change).await
+    }
+
     async fn commit_unseal<T>(&self, inodes: &[InodeId], change: impl Future<Output = T>) -> T {
         // The holders under earlier leaders are unknown.
         while !self.context.soft_state.lock().handles.are_all_asserted() {
             sleep(SESSION_POLL_INTERVAL).await;
         }
+        self.change_sealed_inodes(inodes, change).await
+    }
+
+    /// Runs `change`, which waits for each holder of the sealed inodes' lease until it answers or has no session.
+    async fn change_sealed_inodes<T>(
+        &self,
+        inodes: &[InodeId],
+        change: impl Future<Output = T>,
+    ) -> T {
         let mut change = std::pin::pin!(change);
         loop {
             // A mount opens a sealed file without a request, and reports the handle with a keep-alive.

@@ -87,6 +87,16 @@ impl ShardState {
                     self.inodes
                         .set_link_count(inode, link_count, time, self.rules_version);
                 }
+                NamespaceRepair::KeepSeals {
+                    inode,
+                    expected_change_time,
+                    directories,
+                } => {
+                    let attributes = self.inodes.get_attributes(inode);
+                    if attributes.is_ok_and(|found| found.change_time == expected_change_time) {
+                        self.inodes.seals.keep_seals(inode, directories);
+                    }
+                }
                 NamespaceRepair::FinishRecovery => self.loss_time_ns = None,
             }
         }

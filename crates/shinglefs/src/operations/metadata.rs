@@ -164,7 +164,7 @@ async fn refresh_copies(admin: &AdminArguments) -> Result<()> {
 }
 
 /// Waits for every node, and returns the first error.
-async fn request_copies(cluster: &ClusterClient) -> Result<(), Error> {
+pub(super) async fn request_copies(cluster: &ClusterClient) -> Result<(), Error> {
     let map = cluster.get_map();
     let nodes = list_up_nodes(cluster)
         .into_iter()

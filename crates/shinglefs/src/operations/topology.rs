@@ -14,6 +14,7 @@ use shinglefs_recovery::{DRIVE_SCAN_TIMEOUT, HandOverCopies};
 use shinglefs_routing::ClusterClient;
 use tokio::time::timeout;
 
+use super::metadata::request_copies;
 use super::{
     DRY_RUN_NOTICE, change_cluster, fetch_status, find_unreported_problem, query_shard,
     wait_for_completion,
@@ -128,6 +129,7 @@ pub async fn run_drain(arguments: DrainArguments) -> Result<()> {
     } else if arguments.is_waiting {
         wait_for_completion(None, async || describe_remainder(&cluster, target).await).await?;
         wait_for_copies(&cluster, target).await?;
+        replace_copies(&cluster, target).await?;
         print_line(format!("{target} is drained."))
     } else {
         print_line(
@@ -186,6 +188,13 @@ async fn wait_for_copies(cluster: &ClusterClient, target: Target) -> Result<()> 
         result.context("cannot move the metadata copies; run this command again")?;
     }
     Ok(())
+}
+
+/// Replaces the metadata copies, which may refer to the columns that a drain has moved off `target`.
+async fn replace_copies(cluster: &ClusterClient, target: Target) -> Result<()> {
+    request_copies(cluster).await.with_context(|| {
+        format!("cannot replace the metadata copies, which need {target}; run this command again")
+    })
 }
 
 /// Returns `None` if `target` holds no column and no voter.
@@ -278,6 +287,15 @@ pub async fn run_remove(arguments: RemoveArguments) -> Result<()> {
             )
         })
         .await?;
+    }
+    let is_drained = match target {
+        Target::Node(node) => map.nodes[&node].mode == NodeMode::Draining,
+        Target::Drive(drive) => map.is_drive_draining(drive),
+    };
+    if is_drained && !arguments.change.is_dry_run {
+        // The dry run fails unless all columns have moved.
+        change_cluster(&cluster, action.clone(), true).await?;
+        replace_copies(&cluster, target).await?;
     }
     change_cluster(&cluster, action, arguments.change.is_dry_run).await?;
     if arguments.change.is_dry_run {

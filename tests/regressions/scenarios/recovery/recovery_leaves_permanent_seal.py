@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K645
 """Three versions of a dataset share a file by hard links. The newest is created and sealed after
 the last metadata copy, and its shard is then recovered from that copy. `tree unseal` of all

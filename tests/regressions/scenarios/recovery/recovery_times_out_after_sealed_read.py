@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K696
 """A mount reads a sealed file, and is unmounted cleanly. `metadata recover --accept-loss` must then
 complete, because no application or mount runs.

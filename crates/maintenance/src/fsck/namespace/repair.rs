@@ -9,9 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use shinglefs_protocol::file::{
-    Attributes, CreateInode, DirectoryEntry, EntryTarget, FileKind, Timestamp,
+    Attributes, CreateInode, DirectoryEntry, EntryTarget, FileKind, SetAttributes, Timestamp,
 };
 use shinglefs_protocol::maintenance::{NamespaceRepair, RepairNamespace};
+use shinglefs_protocol::quota::QUOTA_EXEMPT_UID;
+use shinglefs_protocol::version::PROTOCOL_VERSION_10;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, ShardId};
 use shinglefs_routing::ClusterClient;
 use shinglefs_session::Sessions;
@@ -91,6 +93,31 @@ impl Namespace {
         dangling.chain(existing).collect()
     }
 
+    /// An unseal removes only its own directory's seal from a file with several links, so none would
+    /// remove that of a lost name.
+    fn plan_seal_repairs(&self) -> BTreeMap<ShardId, Vec<NamespaceRepair>> {
+        let is_affected = |file: &&Attributes| {
+            file.is_sealed() && file.kind != FileKind::Directory && file.link_count > 1
+        };
+        let mut parents = BTreeMap::<_, BTreeSet<_>>::new();
+        for (&parent, directory) in &self.directories {
+            let inodes =
+                (directory.entries.iter()).flat_map(|entry| self.inodes.get(&entry.target.inode));
+            for file in inodes.filter(is_affected) {
+                parents.entry(file.inode).or_default().insert(parent);
+            }
+        }
+        let mut repairs = BTreeMap::<_, Vec<_>>::new();
+        for (inode, directories) in parents {
+            (repairs.entry(inode.shard()).or_default()).push(NamespaceRepair::KeepSeals {
+                inode,
+                expected_change_time: self.inodes[&inode].change_time,
+                directories: Vec::from_iter(directories),
+            });
+        }
+        repairs
+    }
+
     fn find_remedy(&self, all_links: &Links, inode: InodeId) -> Option<Remedy> {
         let attributes = &self.inodes[&inode];
         let Some(links) = all_links.get(&inode) else {
@@ -148,7 +175,7 @@ impl Repairer<'_> {
             kind: FileKind::Directory,
             // The lost parents may have denied access to these inodes.
             mode: 0o700,
-            uid: 0,
+            uid: QUOTA_EXEMPT_UID,
             gid: 0,
             device_number: 0,
             symlink_target: Bytes::new(),
@@ -166,11 +193,18 @@ impl Repairer<'_> {
                 result => break (name, result),
             }
         };
+        let change_owner = async {
+            let inode = result?.attributes.inode;
+            let changes = SetAttributes {
+                inode,
+                uid: Some(0),
+                ..SetAttributes::default()
+            };
+            sessions.mutate(changes).await.map(|_| inode)
+        };
+        let result = change_owner.await;
         sessions.close().await;
-        Ok(self
-            .adoptive_parent
-            .insert((result?.attributes.inode, name))
-            .clone())
+        Ok(self.adoptive_parent.insert((result?, name)).clone())
     }
 
     /// A lost rename and a lost link leave the same state, and a write to an old name must not change
@@ -366,6 +400,11 @@ pub async fn repair_namespace<'a>(
                 .is_some_and(|(_, earlier_remedy)| earlier_remedy == remedy)
         });
         if remedies.is_empty() {
+            if cluster.get_map().active_protocol_version >= PROTOCOL_VERSION_10 {
+                for (shard, repairs) in namespace.plan_seal_repairs() {
+                    repairer.send_repairs(shard, &repairs).await?;
+                }
+            }
             drop(namespace);
             for shard in repairer.lost_changes.list_restored_shards() {
                 repairer

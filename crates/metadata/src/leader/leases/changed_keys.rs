@@ -159,6 +159,7 @@ impl KeyList<'_> {
                 self.add_requested(CacheKey::list_for_change(*parent, name), true);
             }
             NamespaceRepair::SetLinks { inode, .. } => self.add_resolved(*inode, true),
+            NamespaceRepair::KeepSeals { inode, .. } => self.add_resolved(*inode, false),
             NamespaceRepair::FinishRecovery => {}
         }
     }

@@ -53,6 +53,15 @@ impl SealTable {
         }
     }
 
+    /// Removes the seals that others than `directories` have on `inode`.
+    pub fn keep_seals(&mut self, inode: InodeId, mut directories: Vec<InodeId>) {
+        directories.sort_unstable();
+        let is_removed = |key: &SealKey| directories.binary_search(&key.1).is_err();
+        for key in Vec::from_iter(self.list_seals(inode).filter(is_removed)) {
+            self.seals.remove(&key);
+        }
+    }
+
     pub fn into_pages(self) -> impl Iterator<Item = Page<SealKey, ()>> {
         self.seals
             .into_pages()

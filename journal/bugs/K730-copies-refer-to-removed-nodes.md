@@ -1,0 +1,27 @@
+# K730: after drains, a recovery from a copy lost every unchanged file
+
+## Found by
+
+An independent model-run test of the operator's tools.
+
+## Symptom
+
+Three of ten nodes were drained and removed. A recovery from the metadata copy then gave `EIO` for all 40 files.
+
+## Cause
+
+The drains had rewritten the data into narrower segments. The copies referred to the old ones for up to one more period, and no drain waits for those.
+
+## Fix
+
+`drain --wait` replaces all copies after the last column has moved, and `remove` does so for a drained node or drive. Both fail if that fails.
+
+Rejected: waiting until no pinned segment is on the drive. That takes two periods, which are two hours by default.
+
+## Cost
+
+One more copy of all metadata for each of those commands. An export file from before a drain still refers to the old segments.
+
+## Tests
+
+`recovery/recovery_after_drains_keeps_unchanged_files`.

@@ -1,12 +1,11 @@
 # Bug: K620
 """A mount by a user other than root refuses other users, and serves batches and upgrades.
 
-It runs in a mount namespace with a /dev/fuse of its own, because the host's may have mode 600.
+It is skipped unless the host lets all users open /dev/fuse.
 """
 
 import os
 import shutil
-import stat
 import subprocess
 from unittest import SkipTest
 
@@ -47,13 +46,13 @@ def check_mount(binary, mount):
 def check_cluster(cluster):
     if not shutil.which("fusermount3") or "NoNewPrivs:\t1" in read_text("/proc/self/status"):
         raise SkipTest("an ordinary user cannot mount without the setuid program fusermount3")
+    if os.stat("/dev/fuse").st_mode & 0o006 != 0o006:
+        raise SkipTest("an ordinary user may not open /dev/fuse")
     os.chmod(cluster.mounts[0], 0o777)
     assert LIBC.unshare(CLONE_NEWNS) == 0
     check_command("mount --make-rprivate /")
     os.mkdir(home := f"{cluster.scratch_directory}/home")
-    check_command("mount", "-t", "tmpfs", "-o", "dev", "tmpfs", home)
-    os.mknod(f"{home}/fuse", stat.S_IFCHR | 0o600, os.stat("/dev/fuse").st_rdev)
-    check_command("mount", "--bind", f"{home}/fuse", "/dev/fuse")
+    check_command("mount", "-t", "tmpfs", "tmpfs", home)
     os.mkdir(mount := f"{home}/mount")
     shutil.copy(f"{cluster.directory}/mount.pem", home)
     config = read_text(f"{cluster.directory}/mount.toml").replace(cluster.directory, home)

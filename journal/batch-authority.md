@@ -23,6 +23,10 @@ A batch removed or read a file that a mount covered. The mount now refuses each 
 Landlock is invisible in `/proc`, so `no_new_privs` stands for it. That also slows hardened containers that have no Landlock rules: the ordinary calls remove about 160 files a second in one directory with HDD timing, against 25,000 ([tree-commands.md](tree-commands.md)), and a clone becomes a copy.
 The same rule for AppArmor and SELinux would have covered almost every container, and no test host has either. They remain a limit.
 
+## Cost
+
+For 4,000 files in one directory, three alternating runs took 0.6 s instead of 0.4 s for `clone`, 0.5 s instead of 0.2 to 0.3 s for `seal`, and 0.3 s for `remove` with both. That compares a debug worker with the release build of 7321e86e on an overloaded host, so it is only a rough bound.
+
 ## Test
 
 `permissions/batches_allow_no_more_than_system_calls.py` runs 156 cases as a batch, and as ordinary calls on tmpfs, from a chroot, a read-only bind, a user namespace, an overlay, below mounts and under Landlock. With 7321e86e, only the batch succeeds in 21 of them.

@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - A file gets its name when it is complete and durable, so a repeated copy may skip it by size and time.
+//! - Two names become links only if they have named one version of one inode, when it was copied and afterwards.
 //! - A new directory is private until its entries are copied.
 
 use std::collections::HashMap;
@@ -17,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::fs::{Mode, OFlags, ResolveFlags, Stat};
 use rustix::io::Errno;
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::batch::{
@@ -29,7 +30,7 @@ use tokio::task::JoinSet;
 
 use crate::attributes::InodeAttributes;
 use crate::copy_entry::{clone_file, copy_file, copy_node, link_inode, update_existing};
-use crate::directory::{Cursor, Directory, NO_TOKEN, get_descriptor_path};
+use crate::directory::{Cursor, Directory, NO_TOKEN, get_descriptor_path, get_file_id};
 use crate::walk::{Visitor, report_children, walk_tree};
 use crate::{Progress, count_fitting_tasks, run_blocking};
 
@@ -37,8 +38,23 @@ use crate::{Progress, count_fitting_tasks, run_blocking};
 const PERMIT_COUNT: usize = 768;
 const BATCH_PERMIT_COUNT: u64 = 64;
 
-/// The path of an inode's first copy below the destination, once that exists.
-type LinkTarget = Option<PathBuf>;
+/// The first copy of an inode with several links.
+#[derive(Clone)]
+struct FirstCopy {
+    /// Below the destination.
+    path: PathBuf,
+    /// That of the source after the copy. It is `None` on shinglefs, which never reuses an inode id.
+    source_status: Option<Stat>,
+}
+
+type LinkTarget = Option<FirstCopy>;
+
+/// Tells the other links of an inode about its first copy. Dropping it fails them.
+struct LinkSender {
+    channel: watch::Sender<LinkTarget>,
+    source_id: (u64, InodeId),
+    source_status: Option<Stat>,
+}
 
 struct Job {
     root: OwnedFd,
@@ -59,7 +75,7 @@ struct Copier {
 }
 
 /// An entry to copy, and the sender for the other links of its inode.
-type BatchEntry = (ListedEntry, Option<watch::Sender<LinkTarget>>);
+type BatchEntry = (ListedEntry, Option<LinkSender>);
 
 /// Makes `destination` a copy of the directory `source`, and keeps its other entries.
 pub async fn copy_tree(
@@ -159,13 +175,27 @@ impl Copier {
     fn report_entry(&self, (entry, sender): BatchEntry, result: Result<()>) -> bool {
         if result.is_ok() {
             if let Some(sender) = sender {
-                sender.send_replace(Some(
-                    self.relative_path.join(OsStr::from_bytes(&entry.name)),
-                ));
+                sender.channel.send_replace(Some(FirstCopy {
+                    path: self.relative_path.join(OsStr::from_bytes(&entry.name)),
+                    source_status: sender.source_status,
+                }));
             }
             self.job.progress.add_entries(1, entry.allocated_bytes);
         }
         self.finish_children(vec![(entry.name, result.map(|()| true))])
+    }
+
+    /// Call it after a step that has opened the source by its name. Removes the sender if the name has
+    /// another inode by now.
+    fn check_link_source(&self, (entry, sender): BatchEntry) -> BatchEntry {
+        let sender = sender.and_then(|sender| {
+            let status = self.source.find_status(&entry.name).ok()??;
+            (get_file_id(&status) == sender.source_id).then(|| LinkSender {
+                source_status: (entry.token == NO_TOKEN).then_some(status),
+                ..sender
+            })
+        });
+        (entry, sender)
     }
 
     /// Returns a file that still needs its name.
@@ -204,7 +234,10 @@ impl Copier {
                 run_blocking(move || {
                     let result =
                         update_existing(&copier.source, &copier.destination, &entry.0.name);
-                    (result, entry)
+                    match result {
+                        Ok(Some(true)) => (result, copier.check_link_source(entry)),
+                        _ => (result, entry),
+                    }
                 })
             });
             for (result, entry) in join_all(updates).await {
@@ -238,7 +271,11 @@ impl Copier {
     async fn copy_batch(self: Arc<Self>, batch: Vec<BatchEntry>) -> bool {
         let copies = batch.into_iter().map(|(entry, sender)| {
             let copier = self.clone();
-            run_blocking(move || (copier.copy_entry(&entry), entry, sender))
+            run_blocking(move || {
+                let result = copier.copy_entry(&entry);
+                let (entry, sender) = copier.check_link_source((entry, sender));
+                (result, entry, sender)
+            })
         });
         let copies = join_all(copies).await;
         run_blocking(move || {
@@ -278,11 +315,23 @@ impl Copier {
             .and_then(|path| path.clone());
         run_blocking(move || {
             let create_link = || {
-                let target = target.context("another link of its inode has failed")?;
+                let target =
+                    target.context("another link of its inode has failed, or has been replaced")?;
+                if let Some(expected) = &target.source_status {
+                    // A new file can have the number of a removed one, but not its change time.
+                    let get_version = |status: &Stat| {
+                        (get_file_id(status), status.st_ctime, status.st_ctime_nsec)
+                    };
+                    let actual = self.source.find_status(&entry.name)?;
+                    ensure!(
+                        actual.as_ref().map(get_version) == Some(get_version(expected)),
+                        "the source has changed during the copy"
+                    );
+                }
                 let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
                 let inode = rustix::fs::openat2(
                     &self.job.root,
-                    target,
+                    target.path,
                     flags,
                     Mode::empty(),
                     ResolveFlags::NO_SYMLINKS,
@@ -329,7 +378,13 @@ impl Visitor for Copier {
         entries.sort_unstable_by_key(|entry| entry.inode);
         let (mut tasks, mut directories) = (JoinSet::new(), Vec::new());
         let (mut delegable_files, mut files) = (Vec::new(), Vec::new());
-        for entry in entries {
+        let copier = self.clone();
+        let entries = run_blocking(move || {
+            Vec::from_iter(
+                (entries.into_iter()).map(|entry| (copier.source.find_link_id(&entry), entry)),
+            )
+        });
+        for (link_id, entry) in entries.await {
             let mut sender = None;
             if entry.kind == FileKind::Directory {
                 directories.push((
@@ -337,19 +392,20 @@ impl Visitor for Copier {
                     describe_directory(entry.inode, self.job.is_clone),
                 ));
                 continue;
-            } else if entry.link_count > 1 {
-                match self
-                    .job
-                    .link_targets
-                    .lock()
-                    .entry((self.source.device, entry.inode))
-                {
+            } else if let Some(source_id) = link_id {
+                match self.job.link_targets.lock().entry(source_id) {
                     Entry::Occupied(target) => {
                         tasks.spawn(self.clone().copy_link(entry, target.get().clone()));
                         continue;
                     }
                     Entry::Vacant(slot) => {
-                        _ = slot.insert(sender.insert(watch::Sender::new(None)).subscribe())
+                        let channel = watch::Sender::new(None);
+                        slot.insert(channel.subscribe());
+                        sender = Some(LinkSender {
+                            channel,
+                            source_id,
+                            source_status: None,
+                        });
                     }
                 }
             }

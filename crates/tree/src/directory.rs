@@ -50,6 +50,10 @@ pub fn get_descriptor_path(descriptor: impl AsFd) -> PathBuf {
     format!("/proc/self/fd/{}", descriptor.as_fd().as_raw_fd()).into()
 }
 
+pub fn get_file_id(status: &Stat) -> (u64, InodeId) {
+    (status.st_dev, InodeId::from_number(status.st_ino))
+}
+
 pub fn describe_entry(name: Bytes, status: &Stat) -> ListedEntry {
     ListedEntry {
         name,
@@ -171,6 +175,17 @@ impl Directory {
 
     pub fn get_id(&self) -> (u64, InodeId) {
         (self.device, self.inode)
+    }
+
+    /// Returns the device and inode of `entry` if it is one of several links. It blocks. The files of an overlay
+    /// can have other devices than their directory, and equal inode numbers.
+    pub fn find_link_id(&self, entry: &ListedEntry) -> Option<(u64, InodeId)> {
+        if entry.kind == FileKind::Directory || entry.link_count <= 1 {
+            return None;
+        } else if entry.token != NO_TOKEN {
+            return Some((self.device, entry.inode));
+        }
+        (self.find_status(&entry.name).ok()?).map(|status| get_file_id(&status))
     }
 
     pub fn get_path(&self, name: &[u8]) -> PathBuf {

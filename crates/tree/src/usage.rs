@@ -12,9 +12,9 @@ use shinglefs_protocol::InodeId;
 use shinglefs_protocol::batch::ListedEntry;
 use shinglefs_protocol::file::FileKind;
 
-use crate::Progress;
 use crate::directory::{Directory, describe_entry};
 use crate::walk::{Visitor, report_children, walk_tree};
+use crate::{Progress, run_blocking};
 
 /// An inode with several links counts once.
 #[derive(Clone, Copy, Default, Serialize)]
@@ -32,14 +32,14 @@ pub struct Usage {
 #[derive(Default)]
 struct Totals {
     usage: Usage,
-    linked_inodes: HashSet<InodeId>,
+    linked_inodes: HashSet<(u64, InodeId)>,
 }
 
 impl Totals {
-    fn add_entry(&mut self, entry: &ListedEntry) {
+    fn add_entry(&mut self, entry: &ListedEntry, link_id: Option<(u64, InodeId)>) {
         if entry.kind == FileKind::Directory {
             self.usage.directory_count += 1;
-        } else if entry.link_count <= 1 || self.linked_inodes.insert(entry.inode) {
+        } else if link_id.is_none_or(|id| self.linked_inodes.insert(id)) {
             self.usage.file_count += 1;
             if entry.kind == FileKind::Regular {
                 self.usage.size_bytes = self.usage.size_bytes.saturating_add(entry.size_bytes);
@@ -62,7 +62,7 @@ pub async fn measure_tree(path: &Path, progress: Arc<dyn Progress>) -> Result<Us
         describe_entry(Bytes::new(), &status),
         Arc::<Mutex<Totals>>::default(),
     );
-    totals.lock().add_entry(&root);
+    totals.lock().add_entry(&root, None);
     if root.kind == FileKind::Directory {
         let counter = Counter {
             directory: Directory::open(path)?,
@@ -83,8 +83,18 @@ impl Visitor for Counter {
 
     async fn visit_page(self: Arc<Self>, entries: Vec<ListedEntry>) -> bool {
         self.progress.add_entries(entries.len(), 0);
-        let mut totals = self.totals.lock();
-        entries.iter().for_each(|entry| totals.add_entry(entry));
+        run_blocking(move || {
+            let link_ids = Vec::from_iter(
+                entries
+                    .iter()
+                    .map(|entry| self.directory.find_link_id(entry)),
+            );
+            let mut totals = self.totals.lock();
+            for (entry, link_id) in entries.iter().zip(link_ids) {
+                totals.add_entry(entry, link_id);
+            }
+        })
+        .await;
         true
     }
 

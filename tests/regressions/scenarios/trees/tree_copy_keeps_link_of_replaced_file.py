@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K634
 """`tree copy` gives each name the content of that name in the source.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K635
 """`tree copy` reads any filesystem, and links only the names of one inode.
 
@@ -7,6 +6,7 @@ files then differ in `st_dev` and can have equal `st_ino`. Each layer has one fi
 `--control` puts both layers on one filesystem.
 """
 
+import json
 import os
 
 from harness.cluster import log
@@ -28,6 +28,8 @@ def check_overlay_copy(cluster):
     check_command("mount", "-t", "overlay", "overlay", "-o", options, source)
     exit_status, output = run_command(BINARY, "tree", "copy", source, destination)
     log(f"`tree copy` exited with {exit_status}: {output}")
+    assert exit_status == 0 and len({entry.inode() for entry in os.scandir(destination)}) == 2
+    assert json.loads(check_command(BINARY, "tree", "usage", "--json", source))["file_count"] == 2
     return [
         f"{name} has {actual}, expected {expected}, after exit status {exit_status}"
         for name in sorted(os.listdir(source))

@@ -27,4 +27,4 @@ None measured.
 
 ## Tests
 
-`successor_takes_no_byte_below_the_size_for_padding` checks the cause. `mounts/extension_after_upgrade_keeps_bytes` can show the zeros only on a kernel with the regression; the fix was tested on Linux 7.3.
+`successor_takes_no_byte_below_the_size_for_padding` checks the cause. `mounts/extension_after_upgrade_keeps_bytes` can show the zeros only on a kernel with the regression; on Debian's 6.18.15 under qemu, 7321e86e zeroed 3 of 150 files, and this fix together with [K603's](K603-write-back-zeroes-extending-write.md) none.

@@ -42,5 +42,5 @@ the test got `ESTALE` from the padding on an overloaded host. The mount now also
 
 ## Tests
 
-On 6.18.15 under qemu, with the nodes on the host, `mappings/extending_write_only_descriptor_keeps_bytes` and `mappings/extension_beside_write_backs_keeps_bytes` fail on 7321e86e, and pass with the fix.
+On 6.18.15 under qemu, with the nodes on the host, `mappings/extending_write_only_descriptor_keeps_bytes` and `mappings/extension_beside_write_backs_keeps_bytes` fail on 7321e86e, and pass with the fix, the second in 4 of 4 runs. The fix slows the first to 54 records there, so that pass shows little.
 Linux 7.3 has no such zeros, so both pass there either way. The second still runs the fix there, which shows only that it does no harm.

@@ -20,7 +20,7 @@ A `COPY_FILE_RANGE` that reaches that size raises it, so the next call continues
 
 ## Cost
 
-A query of the attributes for each, usually from the mount's leases.
+A query of the attributes for each, usually from the mount's leases. Cold reads of 600 small files took 1.9 and 2.5 s, against 2.1 and 2.2 s without it (development builds on a loaded host).
 
 ## What remains
 

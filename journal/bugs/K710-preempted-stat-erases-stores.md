@@ -23,7 +23,7 @@ It does so for every file. Without a handle it first drops the pages, so that it
 
 ## Cost
 
-A few calls on its own mount point, once for each remote truncation of an inode that the kernel holds.
+A few calls on its own mount point, once for each remote truncation of an inode that the kernel holds. Such a `stat` took 12 ms instead of 1 ms (development builds, load average about 100 on 32 cores).
 
 ## What remains
 

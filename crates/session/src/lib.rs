@@ -197,6 +197,20 @@ impl Sessions {
         }
     }
 
+    /// Waits until no mutation whose future has been dropped can still take effect. It may also wait for ever.
+    pub async fn wait_for_fences(&self) {
+        let sessions = Vec::from_iter(
+            self.0
+                .links
+                .lock()
+                .values()
+                .filter_map(|link| link.get_session()),
+        );
+        for session in sessions {
+            session.window.wait_for_fences().await;
+        }
+    }
+
     /// Returns `None` if this process has no handle of `inode`.
     pub fn find_handle_use(&self, inode: InodeId) -> Option<HandleUse> {
         self.get_link(inode.shard()).handles.find_use(inode)
@@ -481,13 +495,13 @@ impl Sessions {
             }
         };
         let request = scopeguard::ScopeGuard::into_inner(request);
+        slot.finish_slot(result.is_ok());
         if result.is_ok() {
             (session.abandoned_guards.lock()).retain(|sequence, _| {
                 *sequence >= request.id.completed_below || session.window.may_be_retained(*sequence)
             });
         }
         if matches!(result, Err(Error::QuotaUnconfirmed)) {
-            drop(slot);
             sleep(QUOTA_RETRY_DELAY).await;
             return Err(request.mutation);
         }

@@ -194,6 +194,7 @@ impl ShardLink {
 
     /// Moves the mutations that keep the window from advancing out of it.
     async fn retain_requests(&self, cluster: &ClusterClient, session: &Session) -> Infallible {
+        let _guard = scopeguard::guard(&session.window, Window::end_session);
         let mut maps = cluster.watch_map();
         let is_active = maps.wait_for(|map| has_version_10(map)).await.is_ok();
         assert!(is_active, "the cluster client holds the sender of its maps");

@@ -157,6 +157,11 @@ impl Client {
         self.state.pipeline.record_required_locks();
     }
 
+    /// See [`shinglefs_session::Sessions::wait_for_fences`].
+    pub async fn wait_for_fences(&self) {
+        self.state.sessions.wait_for_fences().await;
+    }
+
     /// Makes the next read of `inode` fetch its extents, which a change with an unknown outcome may have replaced.
     pub fn invalidate_extents(&self, inode: InodeId) {
         if let Some(inode) = self.find_open_inode(inode) {
@@ -321,6 +326,7 @@ impl File {
         wait: LockWait,
         cancellation: impl Future<Output = ()>,
     ) -> Result<LockRequest> {
+        self.wait_for_closes(&lock).await;
         // A failed `flock` conversion must give up its lock before it waits.
         let is_queue_skipped = wait != LockWait::Queued || self.is_lock_holder(&lock);
         if is_queue_skipped && let Some(request) = self.try_lock(lock).await? {
@@ -411,6 +417,27 @@ impl File {
         };
         let call = client.call_in_session(inode.shard(), create_request);
         let _ = timeout(ANNOUNCEMENT_TIMEOUT, call).await;
+    }
+
+    /// Until the result is dropped, `owner` takes no `fcntl` lock on the inode. So a `close` that outlives its
+    /// killed caller releases no lock of a process that has since got the same owner id.
+    pub fn begin_close(&self, owner: u64) -> OwnedMutexGuard<()> {
+        let (mutex, mut closes) = (Arc::default(), self.inode.locks.closes.lock());
+        closes.retain(|(_, mutex)| mutex.strong_count() > 0);
+        closes.push((owner, Arc::downgrade(&mutex)));
+        mutex.try_lock_owned().expect("the mutex is new")
+    }
+
+    async fn wait_for_closes(&self, lock: &FileLock) {
+        let closes = self.inode.locks.closes.lock().clone();
+        for (owner, mutex) in closes {
+            if let Some(mutex) = mutex
+                .upgrade()
+                .filter(|_| !lock.is_flock && lock.owner == owner)
+            {
+                drop(mutex.lock().await);
+            }
+        }
     }
 
     /// Releases all `fcntl` locks of `owner` on the inode, as closing any descriptor must. It also reports the

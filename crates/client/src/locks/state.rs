@@ -1,7 +1,7 @@
 //! The locks that this mount holds on one inode.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveMap;
@@ -33,4 +33,6 @@ pub(crate) struct LockState {
     pub(super) held: Mutex<HeldLocks>,
     /// Held across each `SetLock` request, so that `held` changes in the shard's order.
     pub(super) request_order: Arc<tokio::sync::Mutex<()>>,
+    /// The `fcntl` owner of each `close` in progress, and a mutex that is held until its end.
+    pub(super) closes: Mutex<Vec<(u64, Weak<tokio::sync::Mutex<()>>)>>,
 }

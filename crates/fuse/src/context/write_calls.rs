@@ -165,6 +165,7 @@ impl WriteCall {
 /// The part of an append whose requests are still to come.
 struct Remainder {
     caller: Caller,
+    source: Option<WriteSource>,
     offset: u64,
     max_length_bytes: usize,
     /// Set if it has been buffered with the first request.
@@ -218,10 +219,15 @@ impl WholeAppends {
     pub async fn select_data(
         &self, caller: Caller, call: Option<WriteCall>, offset: u64, data: Bytes,
     ) -> (Bytes, Option<SemaphorePermit<'static>>) {
-        let request_bytes = data.len();
+        let (request_bytes, source) = (data.len(), call.and_then(|call| call.source));
         let previous = self.0.lock().take().filter(|remainder| {
+            // The buffer can change during the call.
+            let is_same_call = source.is_some() && source == remainder.source;
+            let is_expected = |rest: &Bytes| {
+                is_same_call && request_bytes <= rest.len() || rest.starts_with(&data)
+            };
             (remainder.caller, remainder.offset) == (caller, offset)
-                && (remainder.data.as_ref()).is_none_or(|expected| expected.starts_with(&data))
+                && remainder.data.as_ref().is_none_or(is_expected)
         });
         let (max_length_bytes, record, selection) = match (previous, call) {
             (
@@ -241,6 +247,7 @@ impl WholeAppends {
         };
         *self.0.lock() = (max_length_bytes > request_bytes).then(|| Remainder {
             caller,
+            source,
             offset: offset + request_bytes as u64,
             max_length_bytes: max_length_bytes - request_bytes,
             data: record.map(|record| record.slice(request_bytes..)),

@@ -88,7 +88,7 @@ impl Services {
             )),
             busy_poller: BusyPoller::default(),
             early_creates: Arc::new(EarlyCreates::new(client.clone())),
-            dispatcher: Arc::new(Dispatcher::new(runtime)),
+            dispatcher: Arc::new(Dispatcher::new(runtime, client.clone())),
             files: FileHandles {
                 client: client.clone(),
                 features: kernel.features,

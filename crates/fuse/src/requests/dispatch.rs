@@ -2,6 +2,9 @@
 //!
 //! Invariant: a FUSE thread never waits for the cluster or for another request. It polls a request
 //! once, which answers whatever is cached or queues its RPC, and otherwise leaves it to the runtime.
+//!
+//! Invariant: no part of an abandoned request takes effect after a later call. A mutation is fenced, and
+//! later locks of its owner wait for a `FLUSH`.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -10,17 +13,23 @@ use std::time::Duration;
 
 use fuser::{Errno, RequestId};
 use futures::FutureExt;
+use shinglefs_client::Client;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::callers::Caller;
 use crate::convert::RequestResult;
+use crate::expiring_map::ExpiringMap;
 use crate::takeover::gate::{Admission, RequestClass, RequestGate};
 
 /// The kernel interrupts a request only for its first signal, and does not say whether that is fatal.
 /// So a waiting request checks its caller at this interval.
-const KILL_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const KILL_POLL_INTERVAL: Duration = Duration::from_millis(1500);
+/// An abandoned mutation is answered once it is fenced, or after this time if its shard is unreachable.
+const FENCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// A killed thread closes its files one by one. For this long, those requests are abandoned without a wait.
+const KILLED_CALLER_RETENTION: Duration = Duration::from_secs(10);
 /// An interrupt can arrive before its request has begun to wait for it.
 const INTERRUPT_RETENTION: Duration = Duration::from_secs(60);
 
@@ -29,7 +38,7 @@ const INTERRUPT_RETENTION: Duration = Duration::from_secs(60);
 pub enum RequestKind {
     /// It fails with `EINTR`.
     Repeatable,
-    /// It may still take effect, and fails with `EIO`.
+    /// It may have taken effect, and fails with `EIO`.
     Mutation,
     /// The same, for a request that applies its sender's fence itself.
     Write,
@@ -54,17 +63,29 @@ pub fn poll_or_spawn(task: impl Future<Output = ()> + Send + 'static) {
     }
 }
 
+/// Completes once `caller` has a fatal signal, which it first checks after [`KILL_POLL_INTERVAL`].
+pub async fn wait_for_kill(caller: Option<Caller>) {
+    sleep(KILL_POLL_INTERVAL).await;
+    while !caller.is_some_and(Caller::is_killed) {
+        sleep(KILL_POLL_INTERVAL).await;
+    }
+}
+
 pub struct Dispatcher {
     pub runtime: Handle,
     pub gate: Arc<RequestGate>,
+    client: Client,
+    killed_callers: Arc<ExpiringMap<Caller, ()>>,
     /// When each recently interrupted request was interrupted.
     interrupt_times: watch::Sender<BTreeMap<u64, Instant>>,
 }
 
 impl Dispatcher {
-    pub fn new(runtime: Handle) -> Self {
+    pub fn new(runtime: Handle, client: Client) -> Self {
         Self {
             runtime,
+            client,
+            killed_callers: Arc::new(ExpiringMap::new(KILLED_CALLER_RETENTION)),
             gate: Arc::default(),
             interrupt_times: watch::Sender::default(),
         }
@@ -80,6 +101,8 @@ impl Dispatcher {
             RequestKind::Repeatable => Errno::EINTR,
             RequestKind::Mutation | RequestKind::Write | RequestKind::Commit => Errno::EIO,
         };
+        let killed_callers = self.killed_callers.clone();
+        let client = matches!(kind, RequestKind::Mutation).then(|| self.client.clone());
         poll_or_spawn(async move {
             if admission.is_in_doubt {
                 return respond(Err(Errno::EIO.into()));
@@ -87,10 +110,13 @@ impl Dispatcher {
                 Box::pin(admission.wait_for_admission()).await;
             }
             let abandonment = async {
-                sleep(KILL_POLL_INTERVAL).await;
-                while !caller.is_some_and(Caller::is_killed) {
-                    sleep(KILL_POLL_INTERVAL).await;
+                let Some(caller) = caller else {
+                    return std::future::pending().await;
+                };
+                if killed_callers.get(&caller).is_none() || !caller.is_killed() {
+                    wait_for_kill(Some(caller)).await;
                 }
+                killed_callers.insert(caller, ());
             };
             let mut operation = pin!(Some(operation));
             let result = tokio::select! {
@@ -101,6 +127,9 @@ impl Dispatcher {
             // A `FLUSH` must still release its owner's locks.
             if result.is_some() || !matches!(kind, RequestKind::Commit) {
                 operation.set(None);
+            }
+            if let Some(client) = client.filter(|_| result.is_none()) {
+                let _ = Box::pin(timeout(FENCE_TIMEOUT, client.wait_for_fences())).await;
             }
             respond(result.unwrap_or(Err(errno.into())));
             drop(admission);

@@ -835,7 +835,10 @@ impl Filesystem for FuseFilesystem {
         open.end_append(|thread| {
             Some(thread) == Caller::from_request(request) || thread.has_exited()
         });
-        let call = Call::start(request, Operation::Close);
+        let (call, close) = (
+            Call::start(request, Operation::Close),
+            open.file.begin_close(owner.0),
+        );
         dispatch!(
             (self, request, Commit, node, reply),
             call,
@@ -847,6 +850,7 @@ impl Filesystem for FuseFilesystem {
                 }
                 call.record_flush(&services, &open, open.flush_descriptor(owner))
                     .await?;
+                drop(close);
                 open.file.wait_for_rename_turn().await
             },
             send_empty

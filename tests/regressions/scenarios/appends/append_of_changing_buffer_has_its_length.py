@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K609
 """An O_APPEND write adds exactly the returned number of bytes.
 

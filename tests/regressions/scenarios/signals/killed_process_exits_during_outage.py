@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K694
 """A killed process exits within about 2 s during an outage, whatever its number of written files.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K606
 """A truncation by a killed process does not remove bytes that are synced after its exit.
 

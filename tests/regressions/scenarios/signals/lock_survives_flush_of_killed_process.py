@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K604
 """An `fcntl` lock stays held after the late commit of an earlier, killed holder.
 

@@ -3,8 +3,8 @@
 //! Invariant: a FUSE thread never waits for the cluster or for another request. It polls a request
 //! once, which answers whatever is cached or queues its RPC, and otherwise leaves it to the runtime.
 //!
-//! Invariant: no part of an abandoned request takes effect after a later call. A mutation is fenced, and
-//! later locks of its owner wait for a `FLUSH`.
+//! Invariant: no part of an abandoned request takes effect after a later call. A mutation is fenced, a write
+//! undoes its copy before its reply, and later locks of its owner wait for a `FLUSH`.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -40,7 +40,7 @@ pub enum RequestKind {
     Repeatable,
     /// It may have taken effect, and fails with `EIO`.
     Mutation,
-    /// The same, for a request that applies its sender's fence itself.
+    /// The same, for a request that applies its sender's fence itself, and ends by itself after a kill.
     Write,
     /// The same, for a request that only completes earlier changes.
     Commit,
@@ -110,7 +110,7 @@ impl Dispatcher {
                 Box::pin(admission.wait_for_admission()).await;
             }
             let abandonment = async {
-                let Some(caller) = caller else {
+                let Some(caller) = caller.filter(|_| !matches!(kind, RequestKind::Write)) else {
                     return std::future::pending().await;
                 };
                 if killed_callers.get(&caller).is_none() || !caller.is_killed() {

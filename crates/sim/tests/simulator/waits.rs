@@ -149,7 +149,6 @@ fn creation_that_waits_for_its_quota_hides_no_later_close() {
     let creation = cluster.spawn_on_client(0, |client| create_unnamed_file(client, full_directory));
     cluster.run_for(Duration::from_secs(1));
     cluster.run_on_client(0, async move |client| {
-        client.set_handle_lister(|_| Box::pin(async { Vec::new() }));
         for _ in 0..3 {
             let file = create_unnamed_file(client.clone(), directory)
                 .await

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K605
 """A store survives another process that was killed in a `pwrite` to the same page.
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
+use shinglefs_protocol::file::MAX_FILE_SIZE_BYTES;
 use shinglefs_protocol::range_lease::LeaseMode::Map;
 
 use super::table::{LeaseRequest, PageUse};
@@ -32,6 +33,22 @@ impl File {
     ) -> Option<RangeLease> {
         let request = create_write_request(position, length_bytes, copied_range);
         self.buffer.add_request(request, false)
+    }
+
+    /// Whether an append would exceed the size limit, by the sizes that this mount knows. Call it under its lease.
+    pub(crate) fn may_exceed_max_size(&self, position: WritePosition, length_bytes: u64) -> bool {
+        position == WritePosition::Append && {
+            let cached_bytes = self.get_cached_attributes().size_bytes;
+            self.buffer.access_file(|file| {
+                let granted = file.leases.as_ref().and_then(|leases| leases.attributes);
+                let (end_offset, appended_bytes) = (file.get_pending()).map_or((0, 0), |pending| {
+                    (pending.end_offset, pending.appended_bytes)
+                });
+                let size_bytes = granted.map_or(0, |granted| granted.size_bytes);
+                size_bytes.max(cached_bytes).max(end_offset) + appended_bytes + length_bytes
+                    > MAX_FILE_SIZE_BYTES
+            })
+        }
     }
 
     /// Waits until reads of `range` include every change that another mount has accepted, except for stores.

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 use std::task::Poll;
 use std::time::Duration;
 
-use fuser::{FallocateFlags, RequestId};
+use fuser::{Errno, FallocateFlags, RequestId};
 use shinglefs_client::{ChangeKind, Client, ErrorReport, RangeChange, RangeLease, WritePosition};
 use shinglefs_protocol::Error;
 use tokio::task::spawn_blocking;
@@ -26,6 +26,7 @@ use crate::context::submitted_writes::{SubmittedRequest, hash_data};
 use crate::context::write_calls::WriteCall;
 use crate::convert::RequestResult;
 use crate::mount::capabilities::REQUEST_PAGE_COUNT;
+use crate::requests::dispatch::wait_for_kill;
 use crate::requests::lock_holders::Fence;
 use crate::requests::open_file::OpenFile;
 use crate::requests::privileges::UnprivilegedCaller;
@@ -342,7 +343,7 @@ impl FileWriter {
             .await
     }
 
-    /// Returns the number of written bytes.
+    /// Returns the number of written bytes. It fails if its caller is killed, after it has undone the kernel's copy.
     pub async fn finish_write(
         &self, open: &Arc<OpenFile>, write: UnfinishedWrite, fence: Fence<'_>,
     ) -> RequestResult<u32> {
@@ -353,7 +354,8 @@ impl FileWriter {
             ..
         } = &write.request;
         let _locked_change = open.cache.begin_locked_change();
-        let cached_write = is_cached.then(|| CachedWrite::new(open, range.clone(), *thread));
+        let thread = *thread;
+        let cached_write = is_cached.then(|| CachedWrite::new(open, range.clone(), thread));
         let _request = is_cached.then(|| {
             open.cache
                 .racing_requests
@@ -366,7 +368,11 @@ impl FileWriter {
                 let _locks = fence.require_locks(open).await;
                 self.apply_write(open, write, cached_write.as_ref()).await
             });
-            fence.run_change(change).await
+            tokio::select! {
+                biased;
+                result = fence.run_change(change) => result,
+                () = wait_for_kill(thread) => Err(Errno::EIO.into()),
+            }
         };
         let is_complete = matches!(result, Ok(written_bytes) if written_bytes == length_bytes);
         if let Some(cached_write) = cached_write.filter(|_| !is_complete) {

@@ -40,12 +40,13 @@ impl MovedDirectories {
 
     /// Call it before a reply to `GETATTR`, which precedes each step from `node` to its parent.
     pub async fn update_location(&self, node: INodeNo) {
-        self.attach_node(node, false, LONG_LOCK_TIMEOUT).await;
+        self.attach_node(node, None, LONG_LOCK_TIMEOUT).await;
     }
 
-    /// Call it after a failed lookup of an old name may have invalidated the dentry of `node`.
-    pub async fn restore_dentry(&self, node: INodeNo) {
-        self.attach_node(node, true, LOCK_TIMEOUT).await;
+    /// Call it from the lookup of `old_location` that follows the invalidation of the dentry of `node`.
+    pub async fn restore_dentry(&self, node: INodeNo, old_location: &Location) {
+        self.attach_node(node, Some(old_location), LOCK_TIMEOUT)
+            .await;
     }
 
     /// Call it before a lookup returns the directory `inode`. An alias would not have its locks.
@@ -73,7 +74,10 @@ impl MovedDirectories {
         Box::pin(move_directory).await;
     }
 
-    async fn attach_node(&self, node: INodeNo, is_invalidated: bool, lock_timeout: Duration) {
+    async fn attach_node(
+        &self, node: INodeNo, pending_lookup: Option<&Location>, lock_timeout: Duration,
+    ) {
+        let is_invalidated = pending_lookup.is_some();
         let (inode, location, is_attached) = {
             let directories = self.nodes.directories.read();
             let Some(location) = directories.find_location(node) else {
@@ -94,7 +98,7 @@ impl MovedDirectories {
             let location = match self.nodes.is_at_location(inode, &location).await {
                 true if is_attached => return Some(true),
                 true => location,
-                false => self.search_location(inode).await?,
+                false => self.search_location(inode, pending_lookup).await?,
             };
             // A late reply for the old name creates an alias, which must not displace the older node.
             let attached_node = self.nodes.directories.read().find_node(&location);
@@ -118,11 +122,20 @@ impl MovedDirectories {
     }
 
     /// Asks the shards for the path of `directory`, and makes the kernel look its parent up.
-    async fn search_location(&self, mut directory: InodeId) -> Option<Location> {
+    ///
+    /// Returns `None` if that walk would wait for `pending_lookup`. The directory's next `GETATTR` then moves it.
+    async fn search_location(
+        &self, mut directory: InodeId, pending_lookup: Option<&Location>,
+    ) -> Option<Location> {
+        let pending_entry =
+            pending_lookup.map(|(parent, name)| (self.nodes.get_inode(*parent), name));
         let (root, mut names) = (self.nodes.get_inode(INodeNo::ROOT), Vec::new());
         while directory != root {
             let name;
             (directory, name) = self.client.find_directory_entry(directory).await.ok()??;
+            if !names.is_empty() && pending_entry == Some((directory, &name)) {
+                return None;
+            }
             names.push(name);
         }
         names.reverse();

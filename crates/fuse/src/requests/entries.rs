@@ -292,7 +292,7 @@ impl Entries {
             self.record_former_node(location.clone(), node);
         }
         if is_repeated && let Some(node) = self.former_nodes.get(location).filter(is_other) {
-            self.moved_directories.restore_dentry(node).await;
+            self.moved_directories.restore_dentry(node, location).await;
         }
     }
 

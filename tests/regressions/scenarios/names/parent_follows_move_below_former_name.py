@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K619
 """`..` follows another mount that moves a directory below a new one with its former name.
 

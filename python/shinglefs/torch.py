@@ -1,16 +1,19 @@
 """A storage writer for torch.distributed.checkpoint.
 
 Invariant: no save changes or removes a file that the metadata names. A save writes new data files,
-replaces the metadata with one rename, and only then removes the earlier data files.
+replaces the metadata with one rename, and only then removes the earlier data files. Of overlapping
+saves, only the one that has started last can do that.
 """
 
 from __future__ import annotations
 
 import dataclasses
+import fcntl
 import os
 import re
 import uuid
-from contextlib import AbstractContextManager
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import IO, Any
 
@@ -27,6 +30,8 @@ _DATA_NAME = re.compile(r"__\d+_(?:[0-9a-f]{16}_)?\d+\.distcp")
 # A save without collectives has one for each rank.
 _METADATA_NAME = re.compile(r"(?:__\d+)?\.metadata")
 _GLOBAL_METADATA_NAME = ".metadata"
+# It has the id of the latest save, until that completes.
+_LOCK_NAME = ".save.lock"
 
 
 class _AtomicFileSystem(FileSystem):  # type: ignore[misc]
@@ -49,6 +54,22 @@ class _AtomicFileSystem(FileSystem):  # type: ignore[misc]
             super().rm_file(path)
 
 
+@contextmanager
+def _lock_directory(directory: Path) -> Iterator[IO[str]]:
+    """Excludes other hosts too, unlike a lock of the directory itself."""
+    path = directory / _LOCK_NAME
+    while True:
+        with path.open("a+") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            is_current = False
+            with suppress(FileNotFoundError):
+                is_current = os.path.samestat(path.stat(), os.fstat(file.fileno()))
+            if is_current:
+                file.seek(0)
+                yield file
+                return
+
+
 def _remove_files(directory: Path, names: set[str]) -> None:
     if not names:
         return
@@ -67,6 +88,15 @@ def _list_names(directory: Path, *patterns: re.Pattern[str]) -> set[str]:
     return {name for name in names if any(pattern.fullmatch(name) for pattern in patterns)}
 
 
+def _list_unused_names(directory: Path) -> set[str]:
+    names = _list_names(directory, _DATA_NAME, _METADATA_NAME)
+    for name in list(filter(_METADATA_NAME.fullmatch, names)):
+        # A search runs no code of the pickle, unlike a load.
+        text = (directory / name).read_bytes().decode("latin-1")
+        names -= {name, *_DATA_NAME.findall(text)}
+    return names
+
+
 class CheckpointWriter(FileSystemWriter):  # type: ignore[misc]
     """Writes each file with `shinglefs.create_file`.
 
@@ -82,12 +112,11 @@ class CheckpointWriter(FileSystemWriter):  # type: ignore[misc]
         """Removes the data files of failed saves."""
         directory = Path(self.path)
         if self.use_collectives:
-            names = _list_names(directory, _DATA_NAME, _METADATA_NAME)
-            for name in list(filter(_METADATA_NAME.fullmatch, names)):
-                # A search runs no code of the pickle, unlike a load.
-                text = (directory / name).read_bytes().decode("latin-1")
-                names -= {name, *_DATA_NAME.findall(text)}
-            _remove_files(directory, names)
+            with _lock_directory(directory) as lock_file:
+                self._lock_id = uuid.uuid4().hex
+                lock_file.truncate(0)
+                print(self._lock_id, end="", file=lock_file, flush=True)
+                _remove_files(directory, _list_unused_names(directory))
         elif any((directory / f"{name}.metadata").exists() for name in ("", f"__{self.rank}")):
             raise FileExistsError(
                 f"{directory} has a checkpoint, and a save with use_collectives=False cannot "
@@ -122,11 +151,11 @@ class CheckpointWriter(FileSystemWriter):  # type: ignore[misc]
             super().finish(metadata, results)
             return
         directory = Path(self.path)
-        names = _list_names(directory, _DATA_NAME, _METADATA_NAME) - {_GLOBAL_METADATA_NAME}
         new_names = {result.storage_data.relative_path for rank in results for result in rank}
-        if missing_names := new_names - names:
-            raise FileNotFoundError(
-                f"{directory} lacks {min(missing_names)}, which a concurrent save may have removed"
-            )
-        super().finish(metadata, results)
-        _remove_files(directory, names - new_names)
+        with _lock_directory(directory) as lock_file:
+            if lock_file.read() != self._lock_id:
+                raise FileExistsError(f"a later save to {directory} has superseded this one")
+            super().finish(metadata, results)
+            names = _list_names(directory, _DATA_NAME, _METADATA_NAME)
+            _remove_files(directory, names - new_names - {_GLOBAL_METADATA_NAME})
+            (directory / _LOCK_NAME).unlink()

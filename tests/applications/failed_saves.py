@@ -4,6 +4,7 @@ The directory must then load as one whole step, keep its permissions, and collec
 Usage: failed_saves.py DIRECTORY_OF_RANK_0 DIRECTORY_OF_RANK_1, two views of one directory.
 """
 
+import contextlib
 import datetime
 import itertools
 import multiprocessing
@@ -127,6 +128,26 @@ def check_refused_saves(directory: Path) -> None:
             raise AssertionError(f"the save with {options} has succeeded")
 
 
+def check_overlapping_saves(directories: list[Path]) -> None:
+    """A save starts and completes on another mount after an earlier one has written its data."""
+
+    def save_step(writer: CheckpointWriter, step: int) -> None:
+        state = {name: torch.full((1000,), step) for name in itertools.chain(*TENSOR_NAMES)}
+        checkpoint.save(state, storage_writer=writer, no_dist=True)
+
+    class OverlappedWriter(CheckpointWriter):
+        def finish(self, metadata: Any, results: Any) -> None:  # noqa: ANN401
+            save_step(CheckpointWriter(directories[1]), 2)
+            super().finish(metadata, results)
+
+    # The first round starts in an empty directory, where both saves use the same names.
+    for _ in range(2):
+        with contextlib.suppress(checkpoint.CheckpointException):
+            save_step(OverlappedWriter(directories[0]), 1)
+            raise AssertionError("the superseded save has succeeded")
+        assert load_step(directories[0]) == 2
+
+
 def main() -> None:
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"
     warnings.simplefilter("ignore")
@@ -136,6 +157,7 @@ def main() -> None:
     directories = [Path(root, name) for root in sys.argv[1:]]
     check_killed_ranks(directories)
     check_refused_saves(directories[0])
+    check_overlapping_saves([directory / "overlap" for directory in directories])
     print(f"failed saves ok with PyTorch {torch.__version__}")
 
 

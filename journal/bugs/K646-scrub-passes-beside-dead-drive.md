@@ -14,8 +14,8 @@ It checked for nodes that were down and for zones that a drive had skipped. A de
 
 ## Fix
 
-It fails, and names them, if the map has unreadable drives on the scrubbed nodes.
+It fails, and names them, if the map has unreadable drives on the scrubbed nodes at any of its polls. The first version checked only at the end, and an independent test showed that it missed a drive that returned meanwhile.
 
 ## Tests
 
-`repair/scrub_succeeds_with_dead_drive`.
+`repair/scrub_succeeds_with_dead_drive` and `repair/scrub_fails_after_skipped_drive`.

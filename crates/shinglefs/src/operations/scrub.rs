@@ -1,5 +1,8 @@
 //! `scrub`: verifies all committed blocks now, instead of once per scrub period.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use bytesize::ByteSize;
 use futures::future::try_join_all;
@@ -70,6 +73,16 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
         Some(_) => 0,
         None => cluster.get_map().nodes.len().saturating_sub(nodes.len()),
     };
+    // A drive that returns during the scrub has missed its start.
+    let (scrubbed_nodes, unreadable_drives) = (nodes.clone(), RefCell::new(BTreeSet::new()));
+    let record_unreadable_drives = || {
+        for (drive, info, health) in cluster.get_map().list_drives() {
+            if !health.is_readable() && scrubbed_nodes.contains(&info.node) {
+                (unreadable_drives.borrow_mut()).insert(format!("{drive} of {}", info.node));
+            }
+        }
+    };
+    record_unreadable_drives();
     // One node's scrub changes the counters of the others, so all baselines precede the first start.
     let calls = nodes
         .iter()
@@ -98,6 +111,7 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
         return Ok(());
     }
     wait_for_completion(None, async || {
+        record_unreadable_drives();
         let progress = sum_progress(&cluster, &baselines).await?;
         let (drive_count, size) = (
             progress.pending_drive_count,
@@ -130,15 +144,11 @@ pub async fn run_scrub(arguments: ScrubArguments) -> Result<()> {
         skipped_count == 0,
         "{skipped_count} nodes were down, so their drives are not verified"
     );
-    let map = cluster.get_map();
-    let unreadable_drives = map.list_drives().filter(|(_, info, health)| {
-        !health.is_readable() && baselines.iter().any(|(node, _)| *node == info.node)
-    });
-    let names = unreadable_drives.map(|(drive, info, _)| format!("{drive} of {}", info.node));
-    let names = Vec::from_iter(names).join(", ");
+    record_unreadable_drives();
+    let names = Vec::from_iter(unreadable_drives.into_inner()).join(", ");
     anyhow::ensure!(
         names.is_empty(),
-        "these drives are down and not verified: {names}; `shinglefs remove` a drive that is rebuilt"
+        "these drives were down and are not verified: {names}; `shinglefs remove` a drive that is rebuilt"
     );
     Ok(())
 }

@@ -121,10 +121,7 @@ def test_marker_accepts_only_named_violation(kind, exit_status, output, expected
 
 
 def test_manual_lists_marked_scenarios():
-    pages = (
-        DIRECTORY.parents[1] / "docs" / name
-        for name in ("known-issues.md", "reference/semantics.md")
-    )
+    pages = (DIRECTORY.parents[1] / name for name in ("README.md", "docs/reference/semantics.md"))
     listed_ids = {id for page in pages for id in re.findall(r"\bK\d+\b", page.read_text())}
     for script in list_scripts():
         if MARKER.match(script.read_text()):

@@ -38,7 +38,9 @@ A reservation does not cover the metadata of its writes: at an exhausted shard t
 
 ## What remains
 
-The reserve allows about one zone of deletions, at 4 KiB for each commit. If the state does not fit an empty drive by then, only larger drives help.
+The reserve allows about one zone of deletions, at 4 KiB for each commit. If the state does not fit an empty drive by then, only larger drives help. A mount keeps a deleted file open while its buffered writes wait for a commit, so it must be stopped or evicted, which drops those writes.
+
+In one run with a cluster that 7321e86e had stopped, the mount was killed and 12 of 16 files were deleted. All voters were healthy 62 s after the start of the new nodes.
 
 ## Tests
 

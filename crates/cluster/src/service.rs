@@ -98,7 +98,7 @@ impl Context {
         Ok(ClusterUpdate {
             map: view.create_map_update(request.known_map_version),
             usage: self.is_view_current().then(|| UsageUpdate {
-                summary: Arc::new(self.client.get_usage().omit_tables()),
+                summary: Arc::new(self.client.get_usage().summarize_for_mount()),
                 tables: None,
             }),
         })

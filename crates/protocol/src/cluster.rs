@@ -247,6 +247,9 @@ pub struct ShardReport {
     pub maintenance: MaintenanceReport,
     pub allocation: AllocationReport,
     pub trash: crate::trash::TrashReport,
+    /// How long the oldest write has waited for credit. Since protocol version 10.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credit_wait: Option<Duration>,
 }
 
 /// The writers to which a shard cannot grant a stripe.
@@ -295,7 +298,8 @@ pub struct MaintenanceReport {
 }
 
 /// The map leader's summary of space. It is soft state, at most about a second old.
-/// A mount's copy has empty `nodes`, `shards`, `move_destinations` and `underfilled_drives`.
+/// A mount's copy has empty `nodes`, `shards`, `move_destinations` and `underfilled_drives`, and its
+/// `live_bytes` include the reservations of `fallocate`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterUsage {
     /// File bytes that the data drives could hold at full width and within the rack limit, reserves included.

@@ -161,6 +161,14 @@ impl ClusterUsage {
             ..*self
         }
     }
+
+    /// Returns the summary for a mount, which never gets the reports of the shards.
+    pub fn summarize_for_mount(&self) -> Self {
+        Self {
+            live_bytes: self.get_used_bytes(),
+            ..self.omit_tables()
+        }
+    }
 }
 
 define_requests! {

@@ -228,6 +228,8 @@ impl CopyKeeper {
                     |error| tracing::warn!(%group, %error, "cannot copy the metadata"),
                 ),
             );
+            // The next copy may need these zones. The last deletion reports an error.
+            let _ = self.delete_superseded_copies(&map).await;
         }
         let result = self.delete_superseded_copies(&map).await;
         results.push(

@@ -273,6 +273,12 @@ impl CopyStore {
         let capacity_bytes =
             self.cluster.get_map().parameters.column_payload_bytes() as usize - BLOCK_PAYLOAD_BYTES;
         let segment = SegmentId(self.generate_allocation().0);
+        // Writers leave only the reserve of a full cluster, which the zones of the previous copy then refill.
+        let (_, scan) = self.scan_drives().await?;
+        let class = match scan.copies.iter().any(|copy| copy.group == header.group) {
+            true => AllocationClass::Repair,
+            false => AllocationClass::Foreground,
+        };
         let (mut bytes, mut buffer) = (bytes.fuse(), BytesMut::new());
         for index in 0.. {
             while buffer.len() <= capacity_bytes
@@ -288,7 +294,7 @@ impl CopyStore {
                 is_last,
                 length_bytes,
             };
-            self.bind_zone(segment)?
+            self.bind_zone(segment, class)?
                 .write_part(descriptor, part)
                 .await?;
             if is_last {
@@ -306,8 +312,8 @@ impl CopyStore {
         )
     }
 
-    fn bind_zone(&self, segment: SegmentId) -> Result<CopyZone> {
-        let (map, class) = (self.cluster.get_map(), AllocationClass::Foreground);
+    fn bind_zone(&self, segment: SegmentId, class: AllocationClass) -> Result<CopyZone> {
+        let map = self.cluster.get_map();
         let drive = (self.storage.list_drives().into_iter())
             .filter(|drive| map.get_drive_health(drive.id()) == DriveHealth::Healthy)
             .max_by_key(|drive| drive.count_spare_zones(class))

@@ -102,7 +102,7 @@ impl Monitor {
         let (map, next_map) = (&*status.map, &*next_state.map);
         let usable_bytes = self.space.compute_usable_bytes(next_map);
         let mut effect = ChangeEffect {
-            available_bytes: usable_bytes.saturating_sub(status.usage.live_bytes),
+            available_bytes: usable_bytes.saturating_sub(status.usage.get_used_bytes()),
             ..ChangeEffect::default()
         };
         let list_groups_with_voter = |node: NodeId| -> Vec<GroupId> {
@@ -249,16 +249,16 @@ fn get_node(map: &ClusterMap, node: NodeId) -> Result<&NodeInfo> {
         .ok_or_else(|| create_refusal(format!("{node} is not in the cluster map")))
 }
 
-/// Returns the written zones of the drained drives, if the live bytes fit into `usable_bytes`.
+/// Returns the written zones of the drained drives, if the used bytes fit into `usable_bytes`.
 fn count_drained_columns(
     status: &ClusterStatus,
     usable_bytes: u64,
     is_drained: impl Fn(DriveId) -> bool,
 ) -> Result<u64> {
-    let live_bytes = status.usage.live_bytes;
-    if live_bytes >= usable_bytes {
+    let used_bytes = status.usage.get_used_bytes();
+    if used_bytes >= usable_bytes {
         return Err(create_refusal(format!(
-            "the remaining drives can hold {usable_bytes} bytes, but {live_bytes} bytes are live"
+            "the remaining drives can hold {usable_bytes} bytes, but {used_bytes} bytes are live or reserved by `fallocate`"
         )));
     }
     let reports = status

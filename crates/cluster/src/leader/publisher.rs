@@ -101,6 +101,7 @@ impl<K: Copy + Ord, V: Clone + PartialEq> Table<K, V> {
 pub(crate) struct UsagePublisher {
     clock: Clock,
     summary: Option<Arc<ClusterUsage>>,
+    mount_summary: Option<Arc<ClusterUsage>>,
     nodes: Table<NodeId, NodeSpace>,
     shards: Table<ShardId, ShardReport>,
     move_destinations: Table<DriveId, MoveDestination>,
@@ -120,6 +121,7 @@ impl UsagePublisher {
                 routine_delay: Duration::ZERO,
             },
             summary: None,
+            mount_summary: None,
             nodes: Table::new(),
             shards: Table::new(),
             move_destinations: Table::new(),
@@ -144,6 +146,7 @@ impl UsagePublisher {
         let drives = usage.underfilled_drives.iter().map(|&drive| (drive, &()));
         (self.underfilled_drives).set_rows(drives, |(), ()| false, clock);
         self.summary = Some(Arc::new(usage.omit_tables()));
+        self.mount_summary = Some(Arc::new(usage.summarize_for_mount()));
     }
 
     /// Returns `None` before the first [`Self::publish_usage`].
@@ -165,7 +168,10 @@ impl UsagePublisher {
             }
         });
         Some(UsageUpdate {
-            summary: self.summary.clone()?,
+            summary: match tables {
+                Some(_) => self.summary.clone()?,
+                None => self.mount_summary.clone()?,
+            },
             tables,
         })
     }

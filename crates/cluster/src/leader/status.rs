@@ -36,7 +36,7 @@ impl Monitor {
                 .unwrap_or(0),
             user_bytes_written: usage.sum_shards(|shard| shard.user_bytes_written),
             cleaner_bytes_written: usage.sum_shards(|shard| shard.cleaner_bytes_written),
-            can_rebuild_largest_node: usage.live_bytes
+            can_rebuild_largest_node: usage.get_used_bytes()
                 < self.compute_usable_bytes_after_node_loss(),
             map: self.map.clone(),
             usage,

@@ -283,6 +283,7 @@ impl Coordinator {
             }
         };
         change.expired_leases.clone_from(&plan.lease_keys);
+        let _hold = self.credits.hold_restored_space(&plan.local_steps).await?;
         if plan.prepared_steps.is_empty() {
             return self
                 .mutations

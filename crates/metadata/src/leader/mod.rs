@@ -43,7 +43,6 @@ use shinglefs_protocol::drive::ColumnLocation;
 use shinglefs_protocol::segment::Segment;
 use shinglefs_protocol::{AllocationId, DriveId, InodeId, Result, SegmentId, ShardId};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
 use self::allocation::AllocationService;
 use self::columns::ColumnService;
@@ -151,7 +150,11 @@ impl ShardLeader {
             mutations.clone(),
             garbage.clone(),
         ));
-        let intents = Arc::new(IntentService::new(context.clone(), quotas.clone()));
+        let intents = Arc::new(IntentService::new(
+            context.clone(),
+            credits.clone(),
+            quotas.clone(),
+        ));
         let locks = Arc::new(LockService::new(context.clone(), mutations.clone()));
         let sessions = Arc::new(SessionService::new(
             context.clone(),
@@ -212,8 +215,7 @@ impl ShardLeader {
             is_freeing_space: self.garbage.is_freeing_space(),
             ..report
         };
-        self.credits
-            .access_credits(|table, _| table.add_to_report(&mut report, Instant::now()));
+        self.credits.add_to_report(&mut report);
         report
     }
 

@@ -6,6 +6,7 @@ use shinglefs_protocol::file::EntryTarget;
 use shinglefs_protocol::{InodeId, Result};
 
 use super::context::LeaderContext;
+use super::credits::CreditService;
 use super::quotas::QuotaService;
 use crate::state::{Action, Applied, Refusal, ShardState};
 use crate::transaction::{
@@ -27,12 +28,21 @@ fn wait_if_blocked<T>(result: Result<T, Refusal>) -> Option<Result<T>> {
 
 pub struct IntentService {
     context: Arc<LeaderContext>,
+    credits: Arc<CreditService>,
     quotas: Arc<QuotaService>,
 }
 
 impl IntentService {
-    pub fn new(context: Arc<LeaderContext>, quotas: Arc<QuotaService>) -> Self {
-        Self { context, quotas }
+    pub fn new(
+        context: Arc<LeaderContext>,
+        credits: Arc<CreditService>,
+        quotas: Arc<QuotaService>,
+    ) -> Self {
+        Self {
+            context,
+            credits,
+            quotas,
+        }
     }
 
     pub async fn prepare_transaction(
@@ -55,6 +65,7 @@ impl IntentService {
         if (request.steps.iter()).any(|step| step.find_new_inode().is_some()) {
             self.quotas.check_quotas_known()?;
         }
+        let _hold = self.credits.hold_restored_space(&request.steps).await?;
         let transaction = request.transaction;
         let applied = self.quotas.propose(Action::Prepare(request)).await?;
         tracing::trace!(?transaction, "intent applied");

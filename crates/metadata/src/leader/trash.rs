@@ -11,7 +11,7 @@ use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::trash::{
     DescribeTrash, ListDamagedTrash, ListTrash, PinSegments, PurgeTrash, TrashEntry,
 };
-use shinglefs_protocol::{InodeId, PARITY_COLUMN_COUNT, Result, SegmentId};
+use shinglefs_protocol::{GroupId, InodeId, PARITY_COLUMN_COUNT, Result, SegmentId};
 use tokio::time::Instant;
 
 use super::context::LeaderContext;
@@ -19,8 +19,9 @@ use super::expiry_clock::ExpiryClock;
 use crate::state::{Action, HEADROOM_DIVISOR, ReadScope, ShardState};
 
 pub const GARBAGE_INTERVAL: Duration = Duration::from_millis(100);
-/// Beyond the memory that deletions have freed, the trash may use this fraction of the shard's cap.
-const EXTRA_MEMORY_DIVISOR: u64 = 64;
+/// Beyond the memory that deletions have freed, the trash of all replicas on a node may use half of the cap, for
+/// which the node has a spare replica's memory. Each gets at least this fraction.
+const MAX_EXTRA_MEMORY_DIVISOR: u64 = 64;
 /// From this fill of the metadata drives on, the trash keeps nothing.
 const MAX_FILL_RATIO: f64 = 0.75;
 /// The mean memory of an entry and a small file.
@@ -63,11 +64,16 @@ impl TrashService {
             true => cap_bytes - cap_bytes / HEADROOM_DIVISOR,
             false => 0,
         };
+        let map = self.context.cluster.get_map();
+        let voter_count: usize = (map.list_shards())
+            .map(|shard| map.get_voters(GroupId::Shard(shard)).len())
+            .sum();
+        let replica_count = voter_count.div_ceil(map.nodes.len().max(1)) as u64;
+        let extra_bytes = cap_bytes / (2 * replica_count).clamp(2, MAX_EXTRA_MEMORY_DIVISOR);
         let excess_item = self.context.group.read(|state| {
             let live_bytes = state.estimate_memory_bytes();
             let peak_bytes = state.estimate_peak_memory_bytes();
-            let min_bytes =
-                peak_bytes + peak_bytes / HEADROOM_DIVISOR + cap_bytes / EXTRA_MEMORY_DIVISOR;
+            let min_bytes = peak_bytes + peak_bytes / HEADROOM_DIVISOR + extra_bytes;
             let limit_bytes = self
                 .memory_bytes
                 .fetch_max(min_bytes, Relaxed)

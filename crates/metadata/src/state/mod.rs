@@ -8,6 +8,7 @@
 //! - A command's effect, which includes the memory estimate, is fixed by its [`RulesVersion`].
 //! - Fields marked as derived are functions of the others.
 
+mod charges;
 mod clones;
 mod command;
 mod context;

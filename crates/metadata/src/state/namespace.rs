@@ -428,8 +428,12 @@ impl ShardState {
             return Err(Refusal::Outdated);
         }
         self.check_tree_boundary(change, &plan)?;
-        self.inodes
-            .check_inode_quotas(context, self.rules_version, &plan.local_steps)?;
+        self.inodes.check_inode_quotas(
+            context,
+            self.rules_version,
+            &plan.local_steps,
+            |account| self.has_inode_allotment(account),
+        )?;
         if change.reserved_inode.is_none()
             && (plan.local_steps.iter()).any(|step| step.find_new_inode().is_some())
         {

@@ -269,7 +269,9 @@ impl ShardState {
         }
         self.check_steps(&request.steps)?;
         self.inodes
-            .check_inode_quotas(context, self.rules_version, &request.steps)?;
+            .check_inode_quotas(context, self.rules_version, &request.steps, |account| {
+                self.has_inode_allotment(account)
+            })?;
         let mut vote = Vote {
             intent_sequence: self.last_sequence + 1,
             linked_attributes: None,

@@ -41,6 +41,7 @@ mod seeds;
 mod shard_capacity;
 mod slow_links;
 mod slow_rebuild;
+mod space_account;
 mod status;
 mod step_crashes;
 mod stored_cluster;

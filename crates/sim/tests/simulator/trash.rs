@@ -127,7 +127,7 @@ fn restore_undoes_the_last_deletion_and_the_rest_expires_or_is_purged() {
 }
 
 #[test]
-fn trash_of_short_lived_files_takes_a_small_part_of_the_memory_cap() {
+fn trash_of_short_lived_files_takes_half_of_the_memory_cap() {
     let mut options = create_options();
     options.adjust_node_options = |options| options.metadata.shard_memory_cap_bytes = 128 << 10;
     let mut cluster = Cluster::start(4, options);
@@ -142,7 +142,10 @@ fn trash_of_short_lived_files_takes_a_small_part_of_the_memory_cap() {
         }
     });
     let memory_bytes = get_report(&mut cluster).trash.memory_bytes;
-    assert!(memory_bytes < 16 << 10, "{memory_bytes}");
+    assert!(
+        (60 << 10..78 << 10).contains(&memory_bytes),
+        "{memory_bytes}"
+    );
     assert_eq!(
         restore_name(&mut cluster, Some(999.to_string()))
             .unwrap()

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K671
 """`tree copy` and `tree clone` of many directories stay within an inode quota.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K662
 """Appends to files with a small `FALLOC_FL_KEEP_SIZE` reservation are accepted far beyond it,
 although their quota is used up. No fault is injected.

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K662
 """On a full cluster, appends to files with a small `FALLOC_FL_KEEP_SIZE` reservation are accepted
 far beyond it. They use up the reserve, and then fsync never returns. No fault is injected.

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K662
 """At a quota's limit, writes get EDQUOT.
 

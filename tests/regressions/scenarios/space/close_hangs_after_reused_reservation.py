@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K662
 """`write` itself returns ENOSPC, and accepted bytes are committed.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K668
 """A file has reserved most of the free space with `fallocate`. A drain after which the reservation
 does not fit must be refused, or else the reserved range must stay writable.

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K669
 """The cluster is full, and `metadata_copy_period` is 10 s. Every group must keep a copy that is
 about one period old, or `status` must say that it has none.

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K672
 """Near a limit, a call waits about 3 s for another mount.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K665
 """Overwrites of clones end with ENOSPC from `write`, and accepted bytes commit.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K667
 """Writes into a range that `fallocate` has reserved complete, also after `trash restore`.
 

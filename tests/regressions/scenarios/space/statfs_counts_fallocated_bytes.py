@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K670
 """`statfs` shows no space that `fallocate` has reserved, and none while writes get ENOSPC.
 

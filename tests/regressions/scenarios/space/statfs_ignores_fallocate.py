@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K670
 """After `fallocate` has reserved all available space, `statfs` still reports it as available, while
 writes fail with ENOSPC. No fault is injected.

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K661
 """`fallocate` reserves a range, so that stores there cannot fail for space.
 

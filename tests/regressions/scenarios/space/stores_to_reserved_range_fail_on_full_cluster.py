@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K661
 """On a full cluster, a program fills a mapping that `fallocate` has reserved, from start to end. It
 pauses in the middle of a page. All later stores fail with ENOSPC and are dropped. No byte is

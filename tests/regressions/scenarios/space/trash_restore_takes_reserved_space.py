@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K667
 """`trash restore` takes the space that `fallocate` has reserved. Writes to the reserved range then
 never commit. No fault is injected.

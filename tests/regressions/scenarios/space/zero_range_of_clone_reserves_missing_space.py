@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K666
 """`FALLOC_FL_ZERO_RANGE` on copies that `copy_file_range` has made reserves more than the cluster
 holds. Writes to the reserved ranges then never commit. No fault is injected.

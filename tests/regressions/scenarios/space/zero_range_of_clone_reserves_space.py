@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K666
 """A range that `fallocate` has reserved can be written, or `fallocate` gives ENOSPC.
 

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K637
 """A deleted file stays restorable for 24 hours unless its space is needed.
 

@@ -4,6 +4,8 @@
 
 pub(super) mod allotment;
 mod clones;
+mod requirement;
+mod restores;
 mod space_share;
 mod table;
 
@@ -13,21 +15,23 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shinglefs_protocol::cluster::ShardReport;
 use shinglefs_protocol::credit::{
     Account, AccountVersion, AcquireCredit, Admission, Balance, Credit, CreditReport, CreditUpdate,
 };
-use shinglefs_protocol::file::MAX_FILE_SIZE_BYTES;
 use shinglefs_protocol::quota::Amount;
 use shinglefs_protocol::session::WORKER_MOUNT_ID;
+use shinglefs_protocol::version::PROTOCOL_VERSION_10;
 use shinglefs_protocol::{FileError, InodeId, Result, SessionId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::capacity::MemoryLevel;
 use super::context::LeaderContext;
-use crate::state::{ShardState, UnwrittenBytes};
+use crate::state::ShardState;
+use requirement::{AppendClaims, compute_requirement};
 use space_share::SpaceShare;
-use table::{CreditTable, ExtentGrowth, Requirement, WaiterId};
+use table::{CreditTable, Requirement, WaiterId};
 
 /// The summary of the free space reflects a deletion within this time.
 const REPORT_DELAY: Duration = Duration::from_millis(300);
@@ -36,8 +40,6 @@ const ALLOTMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Exceeds the time in which a running mount learns of a recall and answers it.
 const RECALL_TIMEOUT: Duration = Duration::from_secs(4);
 const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// A shorter write that splits a reserved range may not use the memory that is kept for such ranges.
-const MIN_DENSE_BYTES: u64 = 64 << 10;
 
 /// Counts one creation as waiting for an allotment.
 pub struct CreationWaiter<'a> {
@@ -51,44 +53,11 @@ impl Drop for CreationWaiter<'_> {
     }
 }
 
-fn compute_requirement(state: &ShardState, request: &AcquireCredit) -> Result<Requirement> {
-    let account = state.inodes.get_account(request.inode)?;
-    let offset = match request.offset {
-        Some(offset) => offset,
-        None => state.inodes.get_attributes(request.inode)?.size_bytes,
-    };
-    if request.length_bytes > MAX_FILE_SIZE_BYTES || offset > MAX_FILE_SIZE_BYTES {
-        return Err(FileError::FileTooLarge.into());
-    }
-    let UnwrittenBytes {
-        reserved_bytes,
-        hole_bytes,
-    } = state
-        .extents
-        .count_unwritten_bytes(request.inode, offset..offset + request.length_bytes);
-    let is_reserved = |range| (state.extents.reservations()).count_bytes(request.inode, range) > 0;
-    Ok(Requirement {
-        account,
-        quota: Amount::for_bytes(hole_bytes),
-        space_bytes: match request.is_reservation {
-            true => hole_bytes,
-            false => request.length_bytes - reserved_bytes,
-        },
-        is_reservation: request.is_reservation,
-        growth: match request.length_bytes {
-            0 => ExtentGrowth::None,
-            ..MIN_DENSE_BYTES if offset > 0 && is_reserved(offset - 1..offset) => {
-                ExtentGrowth::Scattered
-            }
-            _ => ExtentGrowth::Dense,
-        },
-        wait_duration: request.wait_duration,
-    })
-}
-
 pub struct CreditService {
     context: Arc<LeaderContext>,
     table: Mutex<CreditTable>,
+    /// Locked after `table`.
+    append_claims: Mutex<AppendClaims>,
     creation_count: AtomicU64,
     /// Starts an exchange with the root's shard now.
     pub demand_added: Notify,
@@ -103,6 +72,7 @@ impl CreditService {
                     .group
                     .read(|state| CreditTable::new(state.quota_table())),
             ),
+            append_claims: Mutex::default(),
             creation_count: AtomicU64::default(),
             demand_added: Notify::default(),
             allotment_raised: Notify::default(),
@@ -129,6 +99,7 @@ impl CreditService {
             if memory_level != MemoryLevel::Available {
                 space = SpaceShare {
                     available_bytes: Some(0),
+                    has_promises: space.has_promises,
                     ..SpaceShare::default()
                 };
             }
@@ -163,7 +134,9 @@ impl CreditService {
         let session = request.session;
         self.access_credits(|table, state| {
             state.sessions.get_mount_id(session)?;
-            let requirement = compute_requirement(state, &request)?;
+            let mut append_claims = self.append_claims.lock();
+            let preceding_bytes = append_claims.count_preceding_bytes(&request);
+            let requirement = compute_requirement(state, &request, preceding_bytes)?;
             let account = requirement.account;
             table.merge_balances(session, &request.balances);
             // Concurrent writes of one mount share one grant of spare credit.
@@ -171,12 +144,22 @@ impl CreditService {
             let has_all_grants = table.get_balance(session, account).granted_bytes
                 == reported.next().map_or(0, |row| row.1.granted_bytes);
             let id = WaiterId::Write(session, request.inode, request.offset);
-            if !table.grant_credit((session, id), requirement, space_timeout, Instant::now())? {
+            let now = Instant::now();
+            let is_granted =
+                match table.grant_credit((session, id), requirement, space_timeout, now) {
+                    // The claims of other sessions may include appends that are committed already.
+                    Err(FileError::NoSpace | FileError::QuotaExceeded) if preceding_bytes > 0 => {
+                        false
+                    }
+                    result => result?,
+                };
+            if !is_granted {
                 if account != Account::default() && request.wait_duration < REPORT_DELAY {
                     self.demand_added.notify_one();
                 }
                 return Ok(Admission::Pending);
             }
+            append_claims.record_grant(&request, requirement.space_bytes, now);
             if has_all_grants {
                 // A mount that asks for a write has spent its credit, which is outstanding until the commit.
                 let held_bytes = match request.length_bytes {
@@ -187,7 +170,7 @@ impl CreditService {
             }
             Ok(Admission::Granted {
                 credit: self.describe_credit(state, account, table.get_balance(session, account)),
-                charged_bytes: requirement.quota.bytes,
+                charged_bytes: requirement.space_bytes,
             })
         })
     }
@@ -219,8 +202,18 @@ impl CreditService {
         })
     }
 
+    pub fn add_to_report(&self, report: &mut ShardReport) {
+        let (now, map) = (Instant::now(), self.context.cluster.get_map());
+        self.access_credits(|table, _| {
+            table.add_to_report(report, now);
+            report.credit_wait = (table.find_longest_wait(now))
+                .filter(|_| map.active_protocol_version >= PROTOCOL_VERSION_10);
+        });
+    }
+
     /// Call it once a second.
     pub fn expire_credits(&self) {
+        self.append_claims.lock().remove_expired(Instant::now());
         let are_all_reported = self.context.soft_state.lock().handles.are_all_asserted();
         self.access_credits(|table, state| {
             table.remove_expired(|id| state.sessions.get_mount_id(id).is_ok(), Instant::now());
@@ -259,7 +252,7 @@ impl CreditService {
         let waiter = CreationWaiter { service: self, id };
         self.demand_added.notify_one();
         let allotment = self.context.wait_until(&self.allotment_raised, |state| {
-            (state.quota_table().has_inode_allotment(account)).then_some(())
+            state.has_inode_allotment(account).then_some(())
         });
         // The creation reports a timeout.
         let _ = timeout(ALLOTMENT_TIMEOUT, allotment).await;

@@ -1,5 +1,8 @@
 //! Derives a shard's share of the free space from the map leader's summary, so that it takes no request.
 
+use std::cmp::Reverse;
+use std::time::Duration;
+
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, ShardReport};
 use shinglefs_protocol::segment::{Segment, Stream};
 use shinglefs_protocol::{
@@ -10,6 +13,8 @@ use shinglefs_protocol::{
 /// then granted only against segments that are writable. The margin is at least one segment for each shard,
 /// which its unwritten tails can take.
 const MARGIN_DIVISOR: u64 = 20;
+/// Exceeds the time in which a waiting request reaches the other shards, and their next reports return.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(600);
 
 /// The free space as one shard sees it, without its own credit. The default has none.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -18,7 +23,7 @@ pub struct SpaceShare {
     pub available_bytes: Option<u64>,
     /// The part of that which does not depend on the cleaner's yield.
     pub deliverable_bytes: u64,
-    /// The part of that which the other shards have not granted.
+    /// The part of that which the other shards have not granted, and do not wait for since earlier.
     pub unclaimed_bytes: u64,
     /// The part of that which they do not grant unless they first publish a waiting write.
     pub exclusive_bytes: u64,
@@ -29,6 +34,8 @@ pub struct SpaceShare {
     /// Whether a write on another shard waits, and this shard has no segment to itself. Unused credit must
     /// then return, because any amount of it claims a whole segment.
     pub is_contended: bool,
+    /// Whether any shard has a reservation, or another has outstanding credit.
+    pub has_promises: bool,
     /// The file bytes of one segment.
     pub segment_bytes: u64,
 }
@@ -57,17 +64,25 @@ impl SpaceShare {
         let margin_bytes = (usage.capacity_bytes / MARGIN_DIVISOR).max(shard_count * segment_bytes);
         let trusted_bytes = available_bytes.saturating_sub(margin_bytes);
         let deliverable_bytes = available_bytes.min(trusted_bytes + writable_count * segment_bytes);
-        // Shards cannot share a segment. Of those that only wait, the lowest goes first.
-        let rivals = (0..)
-            .map(ShardId)
-            .zip(&usage.shards)
-            .filter(|(shard, report)| {
-                *shard != current.shard && report.outstanding_credit_bytes > 0
-                    || *shard < current.shard && report.awaited_credit_bytes > 0
-            });
-        let unclaimed_count = writable_count.saturating_sub(rivals.count() as u64);
+        // Shards cannot share a segment. Of those that only wait, the one with the oldest request goes first.
+        let get_rank = |shard, report: Option<&ShardReport>| {
+            (Reverse(report.and_then(|report| report.credit_wait)), shard)
+        };
+        let is_waiting = published.is_some_and(|report| report.awaited_credit_bytes > 0);
+        let (mut rival_count, mut claimed_bytes) = (0, 0);
+        for (shard, report) in (0..).map(ShardId).zip(&usage.shards) {
+            let is_earlier = get_rank(shard, Some(report)) < get_rank(current.shard, published);
+            if shard != current.shard {
+                let has_claim = report.outstanding_credit_bytes > 0
+                    || is_earlier && report.awaited_credit_bytes > 0;
+                rival_count += u64::from(has_claim);
+                claimed_bytes += report.outstanding_credit_bytes
+                    + report.awaited_credit_bytes * u64::from(is_earlier || !is_waiting);
+            }
+        }
+        let unclaimed_count = writable_count.saturating_sub(rival_count);
         let unclaimed_bytes = deliverable_bytes
-            .saturating_sub(sum_others(|report| report.outstanding_credit_bytes))
+            .saturating_sub(claimed_bytes)
             .min(trusted_bytes + unclaimed_count * segment_bytes);
         let exclusive_bytes = unclaimed_bytes
             .min(deliverable_bytes / shard_count)
@@ -82,6 +97,9 @@ impl SpaceShare {
             remote_waiting_bytes,
             is_contended: remote_waiting_bytes > 0 && exclusive_bytes < segment_bytes,
             published_waiting_bytes: published.map_or(0, |report| report.awaited_credit_bytes),
+            has_promises: current.fallocated_bytes > 0
+                || sum_others(|report| report.fallocated_bytes + report.outstanding_credit_bytes)
+                    > 0,
             segment_bytes,
         }
     }
@@ -144,13 +162,17 @@ impl SpaceShare {
         required_bytes: u64,
         is_reservation: bool,
         outstanding_bytes: u64,
+        wait_duration: Duration,
     ) -> bool {
         let is_large_reservation = is_reservation && required_bytes > self.segment_bytes;
         let (backed_bytes, rival_bytes) = match is_large_reservation {
             true => (required_bytes, self.remote_waiting_bytes),
             false => (required_bytes.min(self.segment_bytes), 0),
         };
-        let limit_bytes = match required_bytes <= self.published_waiting_bytes {
+        // What the other shards reserved before they learned of this request must be in their reports.
+        let is_announced = required_bytes <= self.published_waiting_bytes
+            && (!is_reservation || wait_duration >= ANNOUNCEMENT_DELAY);
+        let limit_bytes = match is_announced {
             true => (self.unclaimed_bytes.saturating_sub(rival_bytes)).max(self.exclusive_bytes),
             false => self.exclusive_bytes,
         };

@@ -1,7 +1,7 @@
 //! The credit that a shard's leader has granted, and the requests that wait for some. It does no I/O.
 //!
-//! Invariant: a grant keeps the usage plus the outstanding credit within each allotment, and the outstanding
-//! credit within the shard's share of the free space.
+//! Invariant: a grant keeps the outstanding credit within the shard's share of the free space. One for new
+//! bytes also keeps the usage plus that credit within each allotment. An overwrite needs no quota.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -108,7 +108,11 @@ pub struct CreditTable {
     memory_level: MemoryLevel,
     sessions: BTreeMap<SessionId, SessionCredit>,
     outstanding: Totals,
+    /// The inodes of intents, at the latest exchange of allotments.
+    prepared: Totals,
     outstanding_space_bytes: u64,
+    /// The part of that which restores hold.
+    restored_bytes: u64,
     /// Each with the time of its latest request.
     waiters: BTreeMap<WaiterId, (Requirement, Instant)>,
     waiting: Totals,
@@ -141,6 +145,15 @@ impl CreditTable {
         (self.quotas, self.space, self.memory_level) = (quotas, space, memory_level);
     }
 
+    /// Counts one inode for each of `accounts` as outstanding, in place of those of the previous call.
+    pub fn set_prepared_inodes(&mut self, accounts: impl Iterator<Item = Account>) {
+        self.prepared = Totals::default();
+        for account in accounts {
+            let (old, new) = (Amount::default(), Amount::for_inode(0));
+            (self.prepared).replace_amount(&self.quotas, account, old, new);
+        }
+    }
+
     /// Call it once every session has reported its credit in this term, or has ended.
     pub fn release_inherited_credit(&mut self) {
         self.inherited_bytes.clear();
@@ -156,7 +169,9 @@ impl CreditTable {
             }),
             local_usage: self.quotas.get_local_usage(key),
             remote_usage: self.quotas.get_remote_usage(key),
-            outstanding: self.outstanding.get_amount(key) + Amount::for_bytes(inherited_bytes),
+            outstanding: self.outstanding.get_amount(key)
+                + self.prepared.get_amount(key)
+                + Amount::for_bytes(inherited_bytes),
             waiting: self.waiting.get_amount(key),
             remote_need: self.remote_needs.get(&key).copied().unwrap_or_default(),
         }
@@ -262,7 +277,7 @@ impl CreditTable {
         self.add_credit(session, account, added_bytes);
     }
 
-    /// Returns whether it has granted `requirement.quota`. Otherwise the request counts as waiting. A lack of
+    /// Returns whether it has granted `requirement.space_bytes`. Otherwise the request counts as waiting. A lack of
     /// space is final only after `space_timeout`.
     pub fn grant_credit(
         &mut self,
@@ -294,10 +309,15 @@ impl CreditTable {
             return Err(FileError::NoSpace);
         }
         let outstanding_bytes = self.outstanding_space_bytes;
-        let is_granted =
-            is_allotted && (self.space).can_grant(space_bytes, is_reservation, outstanding_bytes);
+        let is_granted = is_allotted
+            && (self.space).can_grant(
+                space_bytes,
+                is_reservation,
+                outstanding_bytes,
+                wait_duration,
+            );
         match is_granted {
-            true => self.add_credit(session, account, quota.bytes),
+            true => self.add_credit(session, account, space_bytes),
             false => self.add_waiter(id, requirement, now),
         }
         Ok(is_granted)
@@ -342,6 +362,54 @@ impl CreditTable {
     pub fn release_quota(&mut self, account: Account, held_bytes: u64) {
         let quota = Amount::for_bytes(held_bytes);
         (self.outstanding).replace_amount(&self.quotas, account, quota, Amount::default());
+    }
+
+    /// Holds `held_bytes` of space for a restore, until [`Self::release_space`]. Otherwise the request counts
+    /// as waiting. If nothing is reserved or granted, a restore takes no promised byte, and so always fits.
+    pub fn hold_space(
+        &mut self,
+        id: WaiterId,
+        held_bytes: u64,
+        wait_duration: Duration,
+        now: Instant,
+    ) -> bool {
+        self.remove_waiter(id);
+        let outstanding_bytes = self.outstanding_space_bytes;
+        let has_promises = self.space.has_promises || outstanding_bytes > self.restored_bytes;
+        let is_granted = !has_promises
+            || self
+                .space
+                .can_grant(held_bytes, true, outstanding_bytes, wait_duration);
+        if is_granted {
+            self.outstanding_space_bytes += held_bytes;
+            self.restored_bytes += held_bytes;
+        } else {
+            let requirement = Requirement {
+                space_bytes: held_bytes,
+                is_reservation: true,
+                wait_duration,
+                ..Requirement::default()
+            };
+            self.add_waiter(id, requirement, now);
+        }
+        is_granted
+    }
+
+    pub fn release_space(&mut self, held_bytes: u64) {
+        self.outstanding_space_bytes -= held_bytes;
+        self.restored_bytes -= held_bytes;
+    }
+
+    pub fn is_space_exceeded(&self, required_bytes: u64) -> bool {
+        self.space.is_exceeded(required_bytes, true)
+    }
+
+    /// Returns how long the oldest request has waited for credit.
+    pub fn find_longest_wait(&self, now: Instant) -> Option<Duration> {
+        (self.waiters.values())
+            .filter(|(requirement, _)| requirement.space_bytes > 0)
+            .map(|(requirement, time)| requirement.wait_duration + (now - *time))
+            .max()
     }
 
     pub fn add_waiter(&mut self, id: WaiterId, requirement: Requirement, now: Instant) {

@@ -160,18 +160,20 @@ impl QuotaService {
     pub(super) async fn exchange_quotas(&self) -> Result<bool> {
         let mut exchange = self.exchange.lock().await;
         let shard_count = self.context.cluster.get_map().shards.len();
-        let plan = self
-            .credits
-            .access_credits(|credits, _| credits.plan_allotments(shard_count));
+        let plan = self.credits.access_credits(|credits, state| {
+            credits.set_prepared_inodes(state.list_prepared_accounts());
+            credits.plan_allotments(shard_count)
+        });
         self.commit_rows(&plan.lowered, QuotaAction::SetAllotments)
             .await?;
         // An allotment that is in doubt could still be applied after this report.
         let table = self
             .context
             .read_settled(|_, state| Ok(state.quota_table().clone()))?;
-        let mut claims = self
-            .credits
-            .access_credits(|credits, _| credits.collect_claims());
+        let mut claims = self.credits.access_credits(|credits, state| {
+            credits.set_prepared_inodes(state.list_prepared_accounts());
+            credits.collect_claims()
+        });
         let ExchangeResponse {
             version,
             mut rows,
@@ -210,7 +212,16 @@ impl QuotaService {
             .await?;
         self.credits
             .access_credits(|credits, _| credits.set_remote_needs(remote_needs));
-        self.commit_rows(&allotments, QuotaAction::SetAllotments)
+        // A field that has not risen is the claim, which includes the credit of overwrites and is no grant.
+        let raised = Vec::from_iter(allotments.iter().map(|&(key, granted)| {
+            let claimed = claims.get(&key).copied().unwrap_or_default().allotment;
+            let allotment = Amount::from_fields(|get| match get(granted) > get(claimed) {
+                true => get(granted),
+                false => get(granted).min(get(current.get_allotment(key))),
+            });
+            (key, allotment)
+        }));
+        self.commit_rows(&raised, QuotaAction::SetAllotments)
             .await?;
         self.credits.allotment_raised.notify_waiters();
         for (key, allotment) in allotments {

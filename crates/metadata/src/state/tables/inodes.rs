@@ -340,6 +340,7 @@ impl InodeTable {
         context: Context,
         rules_version: RulesVersion,
         steps: &[Step],
+        has_allotment: impl Fn(Account) -> bool,
     ) -> Result<(), Refusal> {
         for step in steps {
             let (uid, tree, usage) = match step {
@@ -358,9 +359,7 @@ impl InodeTable {
             };
             context.check_allowance(usage, self.usage.find_allowance(rules_version, uid, tree))?;
             let account = self.usage.quota_table().get_account(uid, tree);
-            if usage.inode_count > 0
-                && rules_version >= RulesVersion::V7
-                && !self.usage.quota_table().has_inode_allotment(account)
+            if usage.inode_count > 0 && rules_version >= RulesVersion::V7 && !has_allotment(account)
             {
                 return Err(match context.is_usage_unconfirmed {
                     true => Refusal::NoAllotment(account),

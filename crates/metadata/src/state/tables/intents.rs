@@ -145,6 +145,10 @@ impl IntentTable {
         self.intents.keys().copied().collect()
     }
 
+    pub fn list_steps(&self) -> impl Iterator<Item = &Step> {
+        self.intents.values().flat_map(|intent| &intent.steps)
+    }
+
     pub fn is_full(&self) -> bool {
         self.intents.len() >= MAX_INTENT_COUNT
     }

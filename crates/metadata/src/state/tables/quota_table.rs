@@ -109,15 +109,6 @@ impl QuotaTable {
         .filter(|key| self.find_limit(*key).is_some())
     }
 
-    /// Whether the allotments cover one more inode in `account`.
-    pub fn has_inode_allotment(&self, account: Account) -> bool {
-        self.list_account_keys(account).all(|key| {
-            self.find_limit(key)
-                .is_some_and(|limit| limit.inode_count == u64::MAX)
-                || self.get_local_usage(key).inode_count < self.get_allotment(key).inode_count
-        })
-    }
-
     pub fn find_limit(&self, key: QuotaKey) -> Option<Amount> {
         Some(
             self.quotas

@@ -1,0 +1,25 @@
+# K665: overwrites of clones were accepted beyond the free space
+
+## Found by
+
+An independent model-run test of trees and clones.
+
+## Symptom
+
+At 85%, 16 writers had about 230 MiB of overwrites of clones accepted with 181 MiB available, and then hung.
+
+## Cause
+
+The shard compared an overwrite with the free space, but recorded only its holes as outstanding. So all buffered overwrites were compared with the same bytes.
+
+## Fix
+
+Every byte that needs space is outstanding until its commit. One counter serves space and quota, so that credit can exceed a quota. While a request is in flight, a mount therefore keeps other writes of an account with a quota from spending its length.
+
+## Cost
+
+At a quota, new bytes can wait for the commit of buffered overwrites. If the reply to such a grant is lost, or the mount is of an earlier release, a quota can be exceeded by that write.
+
+## Tests
+
+`tests/regressions/run -m K665`, `grant_of_pending_request_is_not_spent_by_another_write` and `accepted_and_reserved_bytes_commit_after_random_calls_at_a_limit`.

@@ -18,7 +18,7 @@ A copy that replaces one on the same node may take the zones of rebuilds, and th
 
 ## Cost
 
-One more scan of the zone headers, which are cached, for each copy. A node's first copy of a group still needs an ordinary zone, because it would never return a reserved one.
+One more scan of the zone headers, which are cached, for each copy. On a full cluster, a node's first copy of a group still needs an ordinary zone, because it would never return a reserved one.
 
 ## Tests
 

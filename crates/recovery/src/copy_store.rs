@@ -275,7 +275,10 @@ impl CopyStore {
         let segment = SegmentId(self.generate_allocation().0);
         // Writers leave only the reserve of a full cluster, which the zones of the previous copy then refill.
         let (_, scan) = self.scan_drives().await?;
-        let class = match scan.copies.iter().any(|copy| copy.group == header.group) {
+        // On other clusters, the trash and the cleaner do.
+        let is_refilled = scan.copies.iter().any(|copy| copy.group == header.group)
+            || self.cluster.get_usage().get_reported_available_bytes() > capacity_bytes as u64;
+        let class = match is_refilled {
             true => AllocationClass::Repair,
             false => AllocationClass::Foreground,
         };

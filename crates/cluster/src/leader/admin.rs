@@ -25,6 +25,8 @@ use crate::context::Context;
 use crate::messages::create_refusal;
 use crate::state::{MapChange, MapState};
 
+/// The nodes that keep a copy of each group's state, in at least one zone each.
+const METADATA_COPY_COUNT: u64 = 3;
 const SHARD_QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 /// A change is refused if the reports that its checks need take longer.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -127,6 +129,17 @@ impl Monitor {
                     .filter(|(_, info)| info.mode != NodeMode::Draining)
                     .filter_map(|(node, _)| self.nodes.get(node)?.max_replica_count.or(min_limit));
                 check_replica_limits(count, &Vec::from_iter(limits))?;
+                let added_count = usize::from(count).saturating_sub(map.shards.len()) as u64;
+                let copy_bytes =
+                    added_count * METADATA_COPY_COUNT * map.parameters.column_payload_bytes();
+                let available_bytes = status.usage.available_bytes();
+                if copy_bytes > available_bytes
+                    && status.usage.sum_shards(|shard| shard.fallocated_bytes) > 0
+                {
+                    return Err(create_refusal(format!(
+                        "the metadata copies of {added_count} new shards need {copy_bytes} bytes, but only {available_bytes} bytes are not live or reserved by `fallocate`"
+                    )));
+                }
             }
             AdminAction::SetNodeMode(node, mode) => {
                 let info = get_node(map, node)?;

@@ -316,7 +316,15 @@ impl Planner {
             .leader
             .count_pending_resets(|drive| !self.topology.is_faulty(drive));
         self.survey.report.pending_reset_count = (reset_count / MAX_DATA_COLUMN_COUNT) as u64;
-        *self.report.lock() = self.survey.report.clone();
+        let mut report = self.survey.report.clone();
+        report.unreclaimable_bytes += self.leader.count_pinned_zones() as u64
+            * self
+                .cluster
+                .get_map()
+                .parameters
+                .max_segment_payload_bytes()
+            / MAX_COLUMN_COUNT as u64;
+        *self.report.lock() = report;
     }
 
     /// Ends each throttled task whose segment now needs an urgent repair, which it would block.

@@ -259,6 +259,11 @@ impl ShardLeader {
         self.columns.renew_pending_column(location);
     }
 
+    /// See [`ZoneTaskRunner::count_pinned_zones`].
+    pub fn count_pinned_zones(&self) -> usize {
+        self.zone_tasks.count_pinned_zones()
+    }
+
     /// See [`ZoneTaskRunner::count_pending_resets`].
     pub fn count_pending_resets(&self, is_counted: impl Fn(DriveId) -> bool) -> usize {
         self.zone_tasks.count_pending_resets(is_counted)

@@ -50,6 +50,19 @@ impl ZoneTaskRunner {
             .count()
     }
 
+    /// Counts the freed zones that a divergent state may refer to, and that are therefore not reset.
+    pub fn count_pinned_zones(&self) -> usize {
+        let Some(max_pinned) = self.context.get_max_pinned_allocation() else {
+            return 0;
+        };
+        let tasks = (self.context.group).read(|state| state.segments.zone_tasks().clone());
+        (tasks.iter())
+            .filter(|(location, task)| {
+                **task == ZoneTask::Reset && location.allocation <= max_pinned
+            })
+            .count()
+    }
+
     pub async fn run_zone_tasks(self: Arc<Self>) {
         let mut running = FuturesUnordered::new();
         // Started tasks, until their removal from the replicated state.

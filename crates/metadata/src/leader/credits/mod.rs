@@ -66,11 +66,14 @@ pub struct CreditService {
 
 impl CreditService {
     pub fn new(context: Arc<LeaderContext>) -> Self {
+        let usage = context.cluster.get_usage();
+        let published_bytes = (usage.shards.get(usize::from(context.shard.0)))
+            .map_or(0, |report| report.outstanding_credit_bytes);
         Self {
             table: Mutex::new(
                 context
                     .group
-                    .read(|state| CreditTable::new(state.quota_table())),
+                    .read(|state| CreditTable::new(state.quota_table(), published_bytes)),
             ),
             append_claims: Mutex::default(),
             creation_count: AtomicU64::default(),
@@ -104,6 +107,11 @@ impl CreditService {
                 };
             }
             table.set_inputs(state.quota_table().clone(), space, memory_level);
+            table.estimate_inherited_space(|| {
+                let mut sessions = state.sessions.list_sessions();
+                sessions.retain(|id| state.sessions.get_mount_id(*id) != Ok(WORKER_MOUNT_ID));
+                sessions
+            });
             access(&mut table, state)
         })
     }

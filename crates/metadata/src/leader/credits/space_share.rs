@@ -36,6 +36,8 @@ pub struct SpaceShare {
     pub is_contended: bool,
     /// Whether any shard has a reservation, or another has outstanding credit.
     pub has_promises: bool,
+    /// Whether a shard has not reported since the cluster started, so that its bytes count as available.
+    pub has_unknown_shard: bool,
     /// The file bytes of one segment.
     pub segment_bytes: u64,
 }
@@ -100,6 +102,16 @@ impl SpaceShare {
             has_promises: current.fallocated_bytes > 0
                 || sum_others(|report| report.fallocated_bytes + report.outstanding_credit_bytes)
                     > 0,
+            has_unknown_shard: usage.is_space_returning
+                && (usage.shards.iter()).any(|report| {
+                    let shard = report.shard;
+                    shard != current.shard
+                        && *report
+                            == ShardReport {
+                                shard,
+                                ..ShardReport::default()
+                            }
+                }),
             segment_bytes,
         }
     }
@@ -152,7 +164,8 @@ impl SpaceShare {
             required_bytes > available_bytes
                 || is_reservation
                     && required_bytes > self.segment_bytes
-                    && required_bytes + self.remote_waiting_bytes > self.deliverable_bytes
+                    && (self.has_unknown_shard
+                        || required_bytes + self.remote_waiting_bytes > self.deliverable_bytes)
         })
     }
 

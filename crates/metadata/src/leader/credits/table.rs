@@ -119,6 +119,11 @@ pub struct CreditTable {
     waiting_space_bytes: u64,
     /// What earlier leaders may have granted to the sessions that have not reported yet.
     inherited_bytes: BTreeMap<QuotaKey, u64>,
+    /// The same for space: the total, and the part that those sessions are taken to hold.
+    published_bytes: u64,
+    inherited_space_bytes: u64,
+    /// The part of one session. It does not shrink while other mounts fill the space.
+    inherited_share_bytes: u64,
     /// The allotments that are being lowered.
     lowered_allotments: BTreeMap<QuotaKey, Amount>,
     remote_needs: BTreeMap<QuotaKey, Amount>,
@@ -126,12 +131,14 @@ pub struct CreditTable {
 }
 
 impl CreditTable {
-    pub fn new(quotas: &QuotaTable) -> Self {
+    /// `published_bytes` is the outstanding credit in the previous leader's last report.
+    pub fn new(quotas: &QuotaTable, published_bytes: u64) -> Self {
         let allotments = quotas.allotments().iter();
         Self {
             inherited_bytes: allotments
                 .map(|(&key, &allotment)| (key, (allotment - quotas.get_local_usage(key)).bytes))
                 .collect(),
+            published_bytes,
             ..Self::default()
         }
     }
@@ -157,6 +164,28 @@ impl CreditTable {
     /// Call it once every session has reported its credit in this term, or has ended.
     pub fn release_inherited_credit(&mut self) {
         self.inherited_bytes.clear();
+        (self.published_bytes, self.inherited_space_bytes) = (0, 0);
+    }
+
+    /// Counts one mount's share of the space as outstanding for each session of `list_mount_sessions` that has
+    /// not reported. Counting the whole published credit would stop all writers until the last has.
+    pub fn estimate_inherited_space(
+        &mut self,
+        list_mount_sessions: impl FnOnce() -> Vec<SessionId>,
+    ) {
+        if self.published_bytes > 0 {
+            let mut sessions = list_mount_sessions();
+            let share_bytes = (self.space.exclusive_bytes / sessions.len().max(1) as u64)
+                .max(self.inherited_share_bytes);
+            self.inherited_share_bytes = share_bytes;
+            sessions.retain(|session| !self.sessions.contains_key(session));
+            self.inherited_space_bytes =
+                (self.published_bytes).min(share_bytes * sessions.len() as u64);
+        }
+    }
+
+    fn count_outstanding_space(&self) -> u64 {
+        self.outstanding_space_bytes + self.inherited_space_bytes
     }
 
     fn get_share(&self, key: QuotaKey) -> QuotaShare {
@@ -255,7 +284,7 @@ impl CreditTable {
     }
 
     fn find_spare_space_bytes(&self) -> Option<u64> {
-        (self.space).find_spare_bytes(self.outstanding_space_bytes + self.waiting_space_bytes)
+        (self.space).find_spare_bytes(self.count_outstanding_space() + self.waiting_space_bytes)
     }
 
     fn add_credit(&mut self, session: SessionId, account: Account, added_bytes: u64) {
@@ -268,6 +297,10 @@ impl CreditTable {
     pub fn grant_spare_credit(&mut self, session: SessionId, account: Account, held_bytes: u64) {
         let mount_count = self.sessions.len().max(1) as u64;
         let mut target_bytes = MAX_CREDIT_BYTES.min(self.space.exclusive_bytes / mount_count);
+        if self.space.has_unknown_shard {
+            // A mount also spends spare credit on reservations.
+            target_bytes = target_bytes.min(self.space.segment_bytes);
+        }
         let mut spare_bytes = self.find_spare_space_bytes().unwrap_or(0);
         for share in self.list_byte_shares(account) {
             target_bytes = target_bytes.min(share.get_remainder().bytes / (2 * mount_count));
@@ -308,7 +341,7 @@ impl CreditTable {
             self.space_refusal_time = (!is_reservation).then_some(now).or(self.space_refusal_time);
             return Err(FileError::NoSpace);
         }
-        let outstanding_bytes = self.outstanding_space_bytes;
+        let outstanding_bytes = self.count_outstanding_space();
         let is_granted = is_allotted
             && (self.space).can_grant(
                 space_bytes,
@@ -374,7 +407,7 @@ impl CreditTable {
         now: Instant,
     ) -> bool {
         self.remove_waiter(id);
-        let outstanding_bytes = self.outstanding_space_bytes;
+        let outstanding_bytes = self.count_outstanding_space();
         let has_promises = self.space.has_promises || outstanding_bytes > self.restored_bytes;
         let is_granted = !has_promises
             || self
@@ -487,7 +520,7 @@ impl CreditTable {
     }
 
     pub fn add_to_report(&self, report: &mut ShardReport, now: Instant) {
-        report.outstanding_credit_bytes = self.outstanding_space_bytes;
+        report.outstanding_credit_bytes = self.count_outstanding_space();
         report.awaited_credit_bytes = self.waiting_space_bytes;
         let allocation = &mut report.allocation;
         allocation.has_refused_writes |=

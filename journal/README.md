@@ -84,6 +84,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Cross-shard transactions](cross-shard-transactions.md)
 - [Leases, locks and handles](leases-and-handles.md)
 - [Recalled leases](lease-recall.md)
+- [Waits, and what they hold](session-window.md)
 - [The order of lock waiters](lock-fairness.md)
 - [The control plane at true size](control-plane.md)
 

@@ -24,6 +24,8 @@ later lock to reach earlier writes.
 Taking a lock still visits each exclusive lock of the mount and each dirty file, and releasing one each writable file. So does a write beside another process's locks. A dropped file lists all locks
 of its writer.
 
+A run with 19,800 files had not created and locked them after 280 s, on a heavily loaded host. So the writes are unmeasured at that size.
+
 ## Tests
 
 `locks/many_locked_files_exhaust_mount_memory`.

@@ -17,7 +17,7 @@ from harness.calls import get_outcome
 from harness.files import read_file, write_all
 from harness.scenario import IS_CONTROL, run_scenario
 
-WRITER_COUNT, VECTOR_COUNT, RECORD_COUNT, DURATION = 12, 300, 5, 25
+WRITER_COUNT, VECTOR_COUNT, RECORD_COUNT, DURATION = 12, 300, 5, 100
 
 
 def append_records(path: str) -> tuple[bytes, list[int]]:

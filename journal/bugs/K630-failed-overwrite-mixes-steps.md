@@ -23,7 +23,7 @@ A save never changes a file that the metadata names. In a directory with a check
 | Random names in every save | It changes the names that scripts see after an ordinary save. Instead a data file never replaces another, so a late rank of an abandoned save fails |
 | Load the old metadata to list its files | A save would then run a pickle of the directory. Its bytes are searched for names instead |
 
-With `use_collectives=False`, each rank publishes its own metadata, so no rename can be atomic for all. Such an overwrite is refused. That leaves one case, K725: after such a save has failed on one rank, the next one is refused only on the others, and the directory loads as two steps. A rank cannot tell an earlier save's metadata from that of a faster peer without a collective.
+With `use_collectives=False`, each rank publishes its own metadata, so no rename can be atomic for all. [K725](K725-saves-without-collectives-mix-steps.md) has that case.
 
 The first version only checked that its files still existed before it published. An independent test showed that two overlapping saves then deleted each other's files, in 9 of 200 rounds. The coordinator now writes an id into `.save.lock` when it starts, and publishes under that file's lock only if the id is still there. Holding the lock for the whole save was rejected, because a failed save never calls the writer again to release it.
 

@@ -18,4 +18,4 @@ That version joins its threads without collecting their exceptions. Version 2.16
 
 ## Tests
 
-`check_refused_saves` in `tests/applications/failed_saves.py`, with PyTorch 2.10.
+`check_failed_thread` in `tests/applications/failed_saves.py`, with PyTorch 2.10.

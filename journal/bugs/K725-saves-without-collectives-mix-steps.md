@@ -1,4 +1,4 @@
-# K725: two failed saves without collectives load as a mix of steps
+# K725: an overwrite without collectives is not atomic
 
 ## Found by
 
@@ -6,16 +6,22 @@ An independent model-run test of the fix of [K630](K630-failed-overwrite-mixes-s
 
 ## Symptom
 
-With `use_collectives=False`, rank 1 failed in one save. The next save to that directory was refused on rank 0 and succeeded on rank 1. The directory then loaded with both steps.
+With `use_collectives=False`, a failed overwrite can load as a mix of steps.
 
 ## Cause
 
-Each rank publishes its own metadata, and refuses only to replace that. `FileSystemWriter` has the same weakness.
+Each rank publishes its own metadata.
 
 ## Fix
 
-It is open. A rank cannot tell an earlier save's metadata from that of a faster peer. The writer is not given the process group, so a collective of its own could hang. Not tried: a reader that compares ids of saves, which the standard reader would not do.
+It is narrowed. Each rank first removes its metadata, so a failure after that leaves a directory that does not load. A rank that fails before it starts its save still leaves its earlier step, as with `FileSystemWriter`.
+
+The first attempt refused such an overwrite. After one rank had failed, the retry was then refused only on the others, and the directory loaded as two steps, which 7321e86e did not. A rank cannot tell an earlier save's metadata from that of a faster peer. The writer is not given the process group, so a collective of its own could hang.
+
+## Cost
+
+A failed overwrite in this mode loses the earlier checkpoint.
 
 ## Tests
 
-`names/refused_save_keeps_one_step`, which is marked and needs PyTorch.
+`names/repeated_save_without_collectives_keeps_one_step`, which needs PyTorch. No test shows the remainder.

@@ -1,8 +1,8 @@
 """A storage writer for torch.distributed.checkpoint.
 
-Invariant: no save changes or removes a file that the metadata names. A save writes new data files,
-replaces the metadata with one rename, and only then removes the earlier data files. Of overlapping
-saves, only the one that has started last can do that.
+Invariant: no collective save changes or removes a file that the metadata names. A save writes new
+data files, replaces the metadata with one rename, and only then removes the earlier data files. Of
+overlapping saves, only the one that has started last can do that.
 """
 
 from __future__ import annotations
@@ -101,7 +101,7 @@ class CheckpointWriter(FileSystemWriter):  # type: ignore[misc]
     """Writes each file with `shinglefs.create_file`.
 
     It has the parameters and the format of FileSystemWriter, so the default reader loads its files.
-    After a failed save, the directory has its earlier checkpoint or the whole new one.
+    After a failed collective save, the directory has its earlier checkpoint or the whole new one.
     """
 
     def __init__(self, path: str | os.PathLike[str], *arguments: Any, **options: Any) -> None:  # noqa: ANN401
@@ -117,11 +117,10 @@ class CheckpointWriter(FileSystemWriter):  # type: ignore[misc]
                 lock_file.truncate(0)
                 print(self._lock_id, end="", file=lock_file, flush=True)
                 _remove_files(directory, _list_unused_names(directory))
-        elif any((directory / f"{name}.metadata").exists() for name in ("", f"__{self.rank}")):
-            raise FileExistsError(
-                f"{directory} has a checkpoint, and a save with use_collectives=False cannot "
-                "replace it atomically; save to a new directory"
-            )
+        else:
+            # Each rank publishes separately. A failed save must not load with its earlier files.
+            for name in _GLOBAL_METADATA_NAME, f"__{self.rank}.metadata":
+                (directory / name).unlink(missing_ok=True)
         return super().prepare_global_plan(plans)  # type: ignore[no-any-return]
 
     def write_data(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:
@@ -147,11 +146,13 @@ class CheckpointWriter(FileSystemWriter):  # type: ignore[misc]
         return results
 
     def finish(self, metadata: Metadata, results: list[list[WriteResult]]) -> None:
-        if not self.use_collectives:
-            super().finish(metadata, results)
-            return
         directory = Path(self.path)
         new_names = {result.storage_data.relative_path for rank in results for result in rank}
+        if not self.use_collectives:
+            super().finish(metadata, results)
+            names = _list_names(directory, _DATA_NAME) - new_names
+            _remove_files(directory, {name for name in names if name.startswith(f"__{self.rank}_")})
+            return
         with _lock_directory(directory) as lock_file:
             if lock_file.read() != self._lock_id:
                 raise FileExistsError(f"a later save to {directory} has superseded this one")

@@ -114,18 +114,14 @@ def check_killed_ranks(directories: list[Path]) -> None:
             assert len(list(directories[1].iterdir())) == file_count + 1
 
 
-def check_refused_saves(directory: Path) -> None:
-    """A failed thread and a save without collectives both keep the earlier checkpoint."""
+def check_failed_thread(directory: Path) -> None:
     step = load_step(directory)
     state = {name: torch.full((1000,), 0) for name in itertools.chain(*TENSOR_NAMES)}
-    for options in {"planner": FailingPlanner()}, {"use_collectives": False}:
-        writer = CheckpointWriter(directory, thread_count=len(state))
-        try:
-            checkpoint.save(state, storage_writer=writer, no_dist=True, **options)
-        except (FileExistsError, checkpoint.CheckpointException):
-            assert load_step(directory) == step
-        else:
-            raise AssertionError(f"the save with {options} has succeeded")
+    writer = CheckpointWriter(directory, thread_count=len(state))
+    with contextlib.suppress(checkpoint.CheckpointException):
+        checkpoint.save(state, storage_writer=writer, no_dist=True, planner=FailingPlanner())
+        raise AssertionError("the save has succeeded")
+    assert load_step(directory) == step
 
 
 def check_overlapping_saves(directories: list[Path]) -> None:
@@ -156,7 +152,7 @@ def main() -> None:
     name = Path(tempfile.mkdtemp(prefix="failed-saves-", dir=sys.argv[1])).name
     directories = [Path(root, name) for root in sys.argv[1:]]
     check_killed_ranks(directories)
-    check_refused_saves(directories[0])
+    check_failed_thread(directories[0])
     check_overlapping_saves([directory / "overlap" for directory in directories])
     print(f"failed saves ok with PyTorch {torch.__version__}")
 

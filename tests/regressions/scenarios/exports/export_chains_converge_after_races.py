@@ -130,7 +130,7 @@ def check_chain(cluster, seed):
 
 
 def check_chains(cluster):
-    seeds = range(FIRST_SEED, FIRST_SEED + (SEED_COUNT or 2))
+    seeds = range(FIRST_SEED, FIRST_SEED + (SEED_COUNT or 3))
     return [text for seed in seeds for text in check_chain(cluster, seed)]
 
 

@@ -1,6 +1,5 @@
-# Possible violation: ^load succeeded with the steps
 # Bug: K725
-"""A save that `CheckpointWriter` refuses must not make a directory load as a mix of two steps.
+"""A repeated save by `CheckpointWriter` must not make a directory load as a mix of two steps.
 
 Both saves have `use_collectives=False`. Rank 1 fails in the first, and the job saves a later step
 to the same directory. In the control, no rank fails. It needs PyTorch.

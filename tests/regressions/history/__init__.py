@@ -1,0 +1,1 @@
+"""A recording load with a fault injector, and a checker of its record."""

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Its directory is private, and no other user can occupy that directory's name in advance.
 //! - It is in a tmpfs, so a write never blocks and a reboot erases it.
+//! - A mark in the shared directory, where releases up to a4452cf6 kept all, is read until the first write.
 
 use std::fs::{DirBuilder, File, Metadata};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt};
@@ -25,6 +26,10 @@ struct Locations {
 fn is_private_directory(metadata: &Metadata) -> bool {
     let uid = rustix::process::geteuid().as_raw();
     metadata.is_dir() && metadata.uid() == uid && metadata.mode() & 0o022 == 0
+}
+
+fn get_shared_prefix() -> String {
+    format!("{DIRECTORY_NAME}-{}", rustix::process::geteuid().as_raw())
 }
 
 impl Locations {
@@ -68,10 +73,15 @@ impl Locations {
         (self.create_shared_directory()).map_err(|error| add_path(&self.shared_directory, error))
     }
 
+    /// Returns this user's directory in `shared_directory` that has no random suffix.
+    fn get_former_directory(&self) -> PathBuf {
+        self.shared_directory.join(get_shared_prefix())
+    }
+
     /// Returns this user's oldest directory, after creating one if there is none. Its name has a random
     /// suffix if another user has taken the plain one.
     fn create_shared_directory(&self) -> io::Result<PathBuf> {
-        let prefix = format!("{DIRECTORY_NAME}-{}", rustix::process::geteuid().as_raw());
+        let prefix = get_shared_prefix();
         let find_directory = || {
             let entries = self.shared_directory.read_dir()?.flatten();
             let directories = entries
@@ -82,7 +92,7 @@ impl Locations {
                 });
             io::Result::Ok(directories.min().map(|(.., path)| path))
         };
-        drop((DirBuilder::new().mode(0o700)).create(self.shared_directory.join(&prefix)));
+        drop((DirBuilder::new().mode(0o700)).create(self.get_former_directory()));
         if let Some(directory) = find_directory()? {
             return Ok(directory);
         }
@@ -106,6 +116,9 @@ fn add_path(path: &Path, error: io::Error) -> io::Error {
 pub struct MarkFile {
     /// The file and its path, or why it cannot be opened.
     file: Result<(File, PathBuf), String>,
+    /// Where an earlier process may have left its mark. That process may still run until this one
+    /// has locked the drives, so the first write deletes the file.
+    former_path: Mutex<Option<PathBuf>>,
     write_error: Mutex<Option<String>>,
 }
 
@@ -125,8 +138,15 @@ impl MarkFile {
                 .map_err(|error| add_path(&path, error))?;
             Ok((file, path))
         };
+        let file = open_file().map_err(|error: io::Error| error.to_string());
+        let directory = locations.get_former_directory();
+        let former_path = Some(directory.join(name)).filter(|former_path| {
+            (directory.symlink_metadata()).is_ok_and(|metadata| is_private_directory(&metadata))
+                && !file.as_ref().is_ok_and(|(_, path)| path == former_path)
+        });
         Self {
-            file: open_file().map_err(|error: io::Error| error.to_string()),
+            file,
+            former_path: Mutex::new(former_path),
             write_error: Mutex::default(),
         }
     }
@@ -138,14 +158,16 @@ impl MarkStorage for MarkFile {
             let mut bytes = vec![0; file.metadata().ok()?.len() as usize];
             file.read_exact_at(&mut bytes, 0).ok().map(|()| bytes)
         };
-        self.file
-            .as_ref()
-            .ok()
-            .and_then(read_file)
+        let bytes = self.file.as_ref().ok().and_then(read_file);
+        (bytes.filter(|bytes| !bytes.is_empty()))
+            .or_else(|| std::fs::read(self.former_path.lock().as_ref()?).ok())
             .unwrap_or_default()
     }
 
     fn write_mark(&self, bytes: &[u8]) {
+        if let Some(path) = self.former_path.lock().take() {
+            drop(std::fs::remove_file(path));
+        }
         let Ok((file, path)) = &self.file else { return };
         let result = file.write_all_at(bytes, 0);
         // A full filesystem must not leave the previous mark in place.
@@ -231,6 +253,29 @@ mod tests {
         open_file(&locations).write_mark(b"mark");
         assert_eq!(open_file(&locations).read_mark(), b"mark");
         assert_eq!(parent.path().join(name).read_dir().unwrap().count(), 0);
+    }
+
+    #[test]
+    fn mark_moves_from_the_shared_directory_with_the_first_write() {
+        let parent = tempfile::tempdir().unwrap();
+        let [former, current] = [false, true].map(|value| create_locations(parent.path(), value));
+        let former_file = open_file(&former);
+        former_file.write_mark(b"first");
+        assert_eq!(open_file(&current).read_mark(), b"first");
+        former_file.write_mark(b"second");
+        let file = open_file(&current);
+        assert_eq!(file.read_mark(), b"second");
+        file.write_mark(b"");
+        assert_eq!(open_file(&current).read_mark(), b"");
+    }
+
+    #[test]
+    fn mark_in_a_public_shared_directory_is_ignored() {
+        let parent = tempfile::tempdir().unwrap();
+        let locations = create_locations(parent.path(), true);
+        create_public_directory(locations.get_former_directory());
+        std::fs::write(locations.get_former_directory().join("node"), b"mark").unwrap();
+        assert_eq!(open_file(&locations).read_mark(), b"");
     }
 
     #[test]

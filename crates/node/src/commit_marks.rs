@@ -3,18 +3,19 @@
 //! Invariants:
 //! - A mark counts as stored once either drive has it, or if no drive has a zone for it or works.
 //!   A drive that is only slow or hung is awaited.
-//! - The marks in memory are complete if at most one drive, and not the only one, was not read.
+//! - The marks in memory are complete if at most one drive, and not the only one, was not read. A
+//!   drive does not count if it had failed at an earlier time at which the node needed no mark.
 //! - A drive with an unreadable zone of marks counts as not read. That zone is the only record of the
 //!   loss, so it stays until every replica of the node has caught up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::{DriveId, Error, codec};
-use shinglefs_replication::{CommitMarks, Mark, MarkCoverage, ReplicaHost};
+use shinglefs_replication::{CommitMarks, Mark, MarkCoverage, MarkDrives, ReplicaHost};
 use shinglefs_storage::{DriveService, LoadedMarks, MarkZones, StorageService};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
@@ -49,6 +50,8 @@ struct MarkKeeper {
     host: Arc<ReplicaHost>,
     environment: Environment,
     configured_drive_count: usize,
+    /// As the previous process has stored them.
+    previous_drives: Option<MarkDrives>,
     load_deadline: Instant,
     drives: Mutex<BTreeMap<DriveId, DriveState>>,
     /// Held by the drives that take the appends.
@@ -65,6 +68,7 @@ pub(crate) async fn keep_commit_marks(
 ) {
     let keeper = Arc::new(MarkKeeper {
         marks,
+        previous_drives: host.get_mark_drives(),
         host,
         environment,
         configured_drive_count,
@@ -83,6 +87,7 @@ pub(crate) async fn keep_commit_marks(
             for drive in &drives {
                 keeper.drives.lock().entry(drive.id()).or_default();
             }
+            keeper.record_working_drives(&drives);
             for drive in drives {
                 tasks.entry(drive.id()).or_insert_with(|| {
                     let task = tokio::spawn(keeper.clone().serve_drive(drive.clone()));
@@ -97,20 +102,51 @@ pub(crate) async fn keep_commit_marks(
     tokio::join!(biased; follow_drives, keeper.skip_refused_marks());
 }
 
+/// Whether one of `loaded_drives` has every mark that the previous process has stored.
+fn are_marks_complete(
+    loaded_drives: &BTreeSet<DriveId>,
+    configured_count: usize,
+    previous_drives: Option<&MarkDrives>,
+) -> bool {
+    let includes_copy = |loaded_count: usize, drive_count: usize| {
+        let missing_count = drive_count.saturating_sub(loaded_count);
+        missing_count == 0 || missing_count < COPY_COUNT && loaded_count > 0
+    };
+    includes_copy(loaded_drives.len(), configured_count)
+        || previous_drives.is_some_and(|previous| {
+            // An old metadata drive may not list the drives that were added later.
+            let added_count = configured_count.saturating_sub(previous.configured_count);
+            let loaded_count = previous.drives.intersection(loaded_drives).count();
+            includes_copy(loaded_count, previous.drives.len() + added_count)
+        })
+}
+
 impl MarkKeeper {
+    fn record_working_drives(&self, drives: &[Arc<DriveService>]) {
+        let drives = (drives.iter()).filter(|drive| drive.get_failure_reason().is_none());
+        let working = MarkDrives {
+            configured_count: self.configured_drive_count,
+            drives: drives.map(|drive| drive.id()).collect(),
+        };
+        (self.host).update_mark_drives(working, !self.marks.is_empty());
+    }
+
     fn publish_coverage(&self) {
         let drives = self.drives.lock();
-        let loaded_count = (drives.values())
-            .filter(|drive| drive.load_state == LoadState::Complete)
-            .count();
-        let missing_count = self.configured_drive_count.saturating_sub(loaded_count);
+        let loaded_drives =
+            (drives.iter()).filter(|(_, drive)| drive.load_state == LoadState::Complete);
+        let is_complete = are_marks_complete(
+            &loaded_drives.map(|(&id, _)| id).collect(),
+            self.configured_drive_count,
+            self.previous_drives.as_ref(),
+        );
         let is_loading = drives
             .values()
             .any(|drive| drive.load_state == LoadState::Pending && !drive.is_refusing);
         self.marks
             .set_coverage(if is_loading && Instant::now() < self.load_deadline {
                 MarkCoverage::Loading
-            } else if missing_count == 0 || missing_count < COPY_COUNT && loaded_count > 0 {
+            } else if is_complete {
                 MarkCoverage::Complete
             } else {
                 MarkCoverage::Partial
@@ -220,5 +256,49 @@ impl MarkKeeper {
             version = next_version;
             self.marks.record_saved_version(version);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DRIVE_COUNT: usize = 5;
+
+    fn list_subsets() -> impl Iterator<Item = BTreeSet<DriveId>> {
+        (0..1_u64 << DRIVE_COUNT).map(|bits| {
+            let indexes = (0..DRIVE_COUNT as u64).filter(|index| bits >> index & 1 == 1);
+            indexes.map(DriveId).collect()
+        })
+    }
+
+    #[test]
+    fn marks_are_complete_exactly_if_each_possible_set_of_copies_has_a_loaded_drive() {
+        for (drives, loaded) in list_subsets().flat_map(|drives| {
+            list_subsets().map(move |loaded_drives| (drives.clone(), loaded_drives))
+        }) {
+            let expected = list_subsets()
+                .filter(|copies| copies.is_subset(&drives) && !copies.is_empty())
+                .filter(|copies| copies.len() == COPY_COUNT.min(drives.len()))
+                .all(|copies| !copies.is_disjoint(&loaded));
+            let previous = MarkDrives {
+                configured_count: DRIVE_COUNT,
+                drives,
+            };
+            // The only working drive counts like one failed drive among several.
+            let expected = expected || loaded.len() + 1 >= DRIVE_COUNT;
+            let actual = are_marks_complete(&loaded, DRIVE_COUNT, Some(&previous));
+            assert_eq!(actual, expected, "{previous:?}, {loaded:?}");
+        }
+    }
+
+    #[test]
+    fn drives_that_an_old_list_does_not_count_are_missing() {
+        let previous = MarkDrives {
+            configured_count: 2,
+            drives: [DriveId(0)].into(),
+        };
+        assert!(are_marks_complete(&previous.drives, 3, Some(&previous)));
+        assert!(!are_marks_complete(&previous.drives, 4, Some(&previous)));
     }
 }

@@ -12,7 +12,7 @@ use crate::types::Member;
 pub(crate) struct PeerDirectory {
     /// `None` if the host's groups are not listed in a cluster map.
     pub seeds: Option<Vec<Address>>,
-    /// The seeds of removed nodes.
+    /// The seeds of removed, lost and draining nodes, by the local log of the cluster map.
     pub retired_seeds: BTreeSet<Address>,
     /// Has version 0 until the first map arrives.
     map: Arc<ClusterMap>,
@@ -31,6 +31,10 @@ impl PeerDirectory {
             current != Some(polled_address) && (previous.is_none() || previous == current)
         });
         self.map = map;
+    }
+
+    pub fn get_protocol_version(&self) -> u16 {
+        self.map.active_protocol_version
     }
 
     pub fn record_address(&mut self, node: NodeId, address: Address) {

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{ClusterMap, DelayCause, MetadataDriveFault};
+use shinglefs_protocol::version::PROTOCOL_VERSION_10;
 use shinglefs_protocol::worker::ScrubStatus;
 use shinglefs_protocol::{Address, Error, GroupId, NodeId, Request, Result};
 use shinglefs_rpc::{Router, RpcClient};
@@ -31,7 +32,7 @@ use crate::messages::{
 };
 use crate::replica::Replica;
 use crate::state_machine::{ErasedState, StateMachine};
-use crate::store::{NodeRecord, SnapshotFile, Store, StoreError, Tombstones};
+use crate::store::{MarkDrives, NodeRecord, SnapshotFile, Store, StoreError, Tombstones};
 use crate::supervisor::run_replica;
 use crate::types::{Candidate, NULL_REPLICA, ReplicaId, SnapshotMeta};
 
@@ -180,6 +181,22 @@ impl ReplicaHost {
     /// Waits until the record is durable.
     pub async fn sync_node_record(&self) -> Result<()> {
         Ok(self.get_context().store.sync_node_record().await?)
+    }
+
+    /// Returns the data drives that may hold commit marks. `None` stands for all configured drives.
+    pub fn get_mark_drives(&self) -> Option<MarkDrives> {
+        self.get_context().store.get_mark_drives()
+    }
+
+    /// Records the data drives that work. `has_marks` tells whether the node needs a commit mark.
+    pub fn update_mark_drives(&self, working: MarkDrives, has_marks: bool) {
+        let context = self.get_context();
+        // Only version 10 defines the record. A stored one proves that it is active.
+        if context.directory.lock().get_protocol_version() >= PROTOCOL_VERSION_10
+            || context.store.get_mark_drives().is_some()
+        {
+            context.store.update_mark_drives(working, has_marks);
+        }
     }
 
     /// Includes the replicas that are still recovering.

@@ -43,5 +43,7 @@ pub use restore::{
     RESTORE_TERM_MARGIN, ReplicaSummary, RestoredState, StoredReplica, is_term_superseded,
 };
 pub use state_machine::StateMachine;
-pub use store::{FilesystemRecord, MemberList, NodeRecord, PlanSummary, merge_revoked_serials};
+pub use store::{
+    FilesystemRecord, MarkDrives, MemberList, NodeRecord, PlanSummary, merge_revoked_serials,
+};
 pub use types::{Candidate, LogPosition, Member, ReplicaId, VOTER_COUNT};

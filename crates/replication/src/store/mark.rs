@@ -30,7 +30,7 @@ impl LogMark {
     }
 
     /// A replica that is not listed was created by this process.
-    fn get_freshness(&self, replica: ReplicaId) -> Freshness {
+    pub fn get_freshness(&self, replica: ReplicaId) -> Freshness {
         *self.replicas.get(&replica).unwrap_or(&Freshness::Current)
     }
 }

@@ -15,6 +15,7 @@ mod frame;
 mod fuzz_tests;
 mod generations;
 mod mark;
+mod mark_drives;
 mod min_map_term;
 mod node_record;
 mod pacing;
@@ -46,6 +47,7 @@ use delegated_marks::DelegatedMarks;
 pub use displayed_plan::PlanSummary;
 pub use divergence::PreservedState;
 use mark::LogMark;
+pub use mark_drives::MarkDrives;
 pub use node_record::{FilesystemRecord, MemberList, NodeRecord, merge_revoked_serials};
 pub use raft_log::RaftLog;
 pub use record::ReplicaLog;
@@ -135,6 +137,7 @@ type Completion = Box<dyn FnOnce(Result<(), StoreError>) + Send>;
 struct StoreState {
     logs: ReplicaLogs,
     mark: LogMark,
+    mark_drives: Option<MarkDrives>,
     node_record: Arc<NodeRecord>,
     displayed_plan: Option<PlanSummary>,
     tombstones: Tombstones,

@@ -14,7 +14,7 @@ use shinglefs_protocol::{GroupId, codec};
 use super::divergence::PreservedState;
 use super::entry_table::{EntryTable, StoredEntry};
 use super::snapshot::SnapshotLayout;
-use super::{DelegatedMarks, NodeRecord, PlanSummary, StoreError, Tombstones};
+use super::{DelegatedMarks, MarkDrives, NodeRecord, PlanSummary, StoreError, Tombstones};
 use crate::rejoin::Generations;
 use crate::types::{Entry, LogId, ReplicaId, SnapshotMeta, StoredMembership, Vote};
 
@@ -54,6 +54,8 @@ pub enum Record {
     Node(Arc<NodeRecord>),
     /// Replaces the marks of these groups. Its replica id is the same.
     DelegatedMarks(DelegatedMarks),
+    /// Replaces the data drives that may hold commit marks. Its replica id is the same.
+    MarkDrives(MarkDrives),
 }
 
 /// Appends `record` to `batch`, prefixed with its length.
@@ -170,6 +172,7 @@ pub fn apply_record(logs: &mut ReplicaLogs, replica: ReplicaId, record: Record, 
         | Record::DelegatedMarks(_)
         | Record::DisplayedPlan(_)
         | Record::MinMapTerm(_)
+        | Record::MarkDrives(_)
         | Record::Tombstones(_) => drop(logs.remove(&replica)),
     }
 }

@@ -21,6 +21,7 @@ struct Replay {
     /// Of every valid batch, also in a corrupt log, because it only grows.
     node_record: NodeRecord,
     displayed_plan: Option<PlanSummary>,
+    mark_drives: Option<super::MarkDrives>,
     tombstones: Tombstones,
     /// Also of a corrupt log, because no restore is ever undone.
     min_map_term: u64,
@@ -84,6 +85,7 @@ impl Replay {
                     }
                     Record::Node(record) => self.node_record.adopt(record),
                     Record::DisplayedPlan(plan) => self.displayed_plan = plan.clone(),
+                    Record::MarkDrives(drives) => self.mark_drives = Some(drives.clone()),
                     Record::MinMapTerm(term) => self.min_map_term = self.min_map_term.max(*term),
                     Record::Tombstones(tombstones) => self.tombstones.extend(tombstones.clone()),
                     Record::DelegatedMarks(marks) => self.delegated_marks.extend(marks),
@@ -181,6 +183,7 @@ pub async fn replay_log(store: &Store) -> Result<LogWriter, StoreError> {
     for log_zone in &replay.zones {
         log_reports.remove(&log_zone.zone);
     }
+    store.state.lock().mark_drives = replay.mark_drives;
     adopt_replicas(store, replay.logs, replay.batch + 1, &mut zones);
     store.load_mark(next_sequence);
     free_zones(store, zones).await?;

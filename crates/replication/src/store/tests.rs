@@ -247,6 +247,29 @@ async fn min_map_term_survives_reclamation_and_crashes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn mark_drive_is_dropped_durably_and_only_by_a_current_node_without_marks() {
+    let create_list = |ids: &[u64]| MarkDrives {
+        configured_count: 3,
+        drives: ids
+            .iter()
+            .map(|&id| shinglefs_protocol::DriveId(id))
+            .collect(),
+    };
+    let drive = create_drive(0);
+    let opened = open_store(&drive).await;
+    create_replicas(&opened.0).await;
+    opened.0.update_mark_drives(create_list(&[0, 1]), true);
+    assert_eq!(opened.0.get_mark_drives(), None);
+    opened.0.update_mark_drives(create_list(&[0, 1]), false);
+    // The entries exceed the drive's size.
+    append_entries(&opened.0, 400, &mut 0).await.unwrap();
+    let (store, _writer) = crash_and_reopen(&drive, opened).await;
+    assert_eq!(store.get_mark_drives(), Some(create_list(&[0, 1])));
+    store.update_mark_drives(create_list(&[2]), false);
+    assert_eq!(store.get_mark_drives(), Some(create_list(&[0, 1, 2])));
+}
+
+#[tokio::test(start_paused = true)]
 async fn log_mark_restores_a_generation_that_was_not_durable() {
     let (drive, mark) = (create_drive(0), Arc::new(MarkBuffer::default()));
     let open_with_mark = || Store::open(Arc::new(drive.clone()), Some(mark.clone()));

@@ -318,6 +318,7 @@ fn relocate_records(state: &mut StoreState, last_batch: u64) -> bool {
         state.queue_node_record();
         state.queue_tombstones();
         state.queue_min_map_term();
+        state.queue_mark_drives();
         state.queue_delegated_marks(state.delegated_marks.clone());
         if state.displayed_plan.is_some() {
             state.queue_displayed_plan();

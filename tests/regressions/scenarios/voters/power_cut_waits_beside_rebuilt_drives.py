@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K683
 """A healthy cluster does not start after a power cut that costs one node.
 

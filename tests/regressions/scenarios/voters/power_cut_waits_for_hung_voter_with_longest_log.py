@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K684
 """After a power cut, one hung metadata drive keeps a shard without a leader.
 

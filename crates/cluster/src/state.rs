@@ -57,9 +57,12 @@ pub(crate) struct MapState {
 }
 
 impl MapState {
+    /// Whether `address` is that of a removed, lost or draining node, which cannot become a voter.
     pub fn is_address_retired(&self, address: &Address) -> bool {
-        self.retired_addresses.contains(address)
-            && self.map.nodes.values().all(|node| node.address != *address)
+        let mut nodes = (self.map.nodes.values()).filter(|node| node.address == *address);
+        (self.retired_addresses.contains(address) || nodes.clone().next().is_some())
+            && nodes
+                .all(|node| node.liveness == NodeLiveness::Lost || node.mode == NodeMode::Draining)
     }
 
     pub fn apply_change(&mut self, change: MapChange) {

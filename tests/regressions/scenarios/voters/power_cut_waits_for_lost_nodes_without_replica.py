@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K685
 """Two nodes that failed and were rebuilt earlier keep the cluster from starting.
 

@@ -158,7 +158,7 @@ The first row is the cluster's first checkpoint. Why its creates take longer tha
 
 A delegation's first commit still waits for the data drives. In the last row's log, such waits took 250 to 400 ms while the burst ran.
 
-The model check does not include delegates. A seeded test of `Confirmer` delivers marks late and out of order across changes of leader, and fails with each of four mutations of its rules. The simulator's `commit_delegates` tests cover old drives beside late, blank and dead delegates.
+`rejoin/delegation_model.rs` checks the poll with delegates and three faults. A seeded test of `Confirmer` delivers marks late and out of order across changes of leader, and fails with each of four mutations of its rules. The simulator's `commit_delegates` tests cover old drives beside late, blank and dead delegates.
 
 ## What a group does after a restart
 
@@ -172,4 +172,4 @@ The model check does not include delegates. A seeded test of `Confirmer` deliver
 | The evidence shows a change that no answering voter has | Waits |
 
 While a group waits, `status` names the absent voters. Start one, or accept the loss with `metadata recover`.
-An old drive may name voters that have been replaced, so the poll also asks the voters in the cluster map, or the `seeds`. Two of those that are silent count like a silent voter if a voter is blank; removed nodes do not.
+An old drive may name voters that have been replaced, so the poll also asks the voters in the cluster map, or the `seeds`. Two of those that are silent count like a silent voter if a voter is blank; removed, [lost](bugs/K685-lost-nodes-block-start.md) and draining nodes do not.

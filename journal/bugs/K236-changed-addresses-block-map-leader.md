@@ -14,7 +14,13 @@ Seven of 12 nodes, none a voter of the map, got new addresses while the cluster 
 
 ## Fix
 
-The leader also announces itself to the senders of those heartbeats.
+The leader also announced itself to the senders of those heartbeats.
+
+## Regression (open)
+
+The confirmation of each node by a majority has replaced that wait. It counts a node only at its recorded address or at a seed, because a certificate proves a role and no node id.
+Otherwise one holder of a revoked certificate could answer for a majority, and keep an isolated node from learning of the revocation. So half of the nodes can change their addresses at once only together with `seeds`.
+An unaided start needs certificates that name their node.
 
 ## Test
 

@@ -47,6 +47,11 @@ impl Delegates {
         }
     }
 
+    #[cfg(test)]
+    pub(super) fn from_nodes(nodes: [NodeId; MARK_COPY_COUNT + 1]) -> Self {
+        Self(nodes.map(Some))
+    }
+
     pub(super) fn list_nodes(self) -> impl Iterator<Item = NodeId> {
         self.0.into_iter().flatten()
     }

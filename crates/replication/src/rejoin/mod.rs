@@ -10,7 +10,7 @@
 //! | Generation | The peers' logs; the data drives while a peer is silent | That the replica has run since this drive was written |
 //! | Commit mark | The node's data drives, or the logs of the delegates that those name | That an entry was committed which only a bare majority held |
 //!
-//! `rules`, `state`, `quorum` and `confirmer` do no I/O, and the two models check the first three.
+//! `rules`, `state`, `quorum` and `confirmer` do no I/O, and the three models check the first three.
 //! `driver`, `poll`, `confirmation` and `delegate_calls` perform their actions. The store's `mark`,
 //! `generations` and `delegated_marks` only persist the evidence. journal/lost-state.md gives the reason
 //! for each condition.
@@ -23,6 +23,8 @@ mod confirmer;
 mod confirmer_tests;
 mod delegate_calls;
 mod delegates;
+#[cfg(test)]
+mod delegation_model;
 mod driver;
 mod freshness;
 #[cfg(test)]

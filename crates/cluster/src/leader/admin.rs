@@ -18,6 +18,7 @@ use shinglefs_replication::VOTER_COUNT;
 use shinglefs_routing::ClusterClient;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::availability::check_availability;
 use super::balance::is_active;
 use super::{Monitor, commit_changes};
 use crate::bootstrap::check_replica_limits;
@@ -252,6 +253,7 @@ impl Monitor {
             }
             AdminAction::RevokeCertificate(_) | AdminAction::EvictMount(_) => {}
         }
+        check_availability(action, map, next_map)?;
         effect.moved_bytes = effect.moved_column_count * map.parameters.zone_size_bytes;
         Ok(effect)
     }

@@ -3,6 +3,7 @@
 //! All of their state is soft: a new leader rebuilds it from one round of heartbeats.
 
 mod admin;
+mod availability;
 mod balance;
 mod flapping;
 mod monitor;

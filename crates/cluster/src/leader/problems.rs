@@ -546,6 +546,15 @@ impl HealthCheck<'_> {
                 RACK_ACTION,
             );
         }
+        if self.writable_nodes.rack_rule.get_limit().is_some()
+            && let Some(rack) = super::availability::find_indispensable_rack(&self.status.map)
+        {
+            problems.add_problem(
+                Health::Healthy,
+                format!("the nodes outside rack {rack} are no majority"),
+                "Add nodes to the other racks. Until then, the cluster stops while that rack is down.",
+            );
+        }
         let nodes = self.status.map.nodes.values();
         let rack_count = BTreeSet::from_iter(nodes.filter_map(|info| info.rack.as_ref())).len();
         if rack_count * PARITY_COLUMN_COUNT >= width

@@ -12,6 +12,8 @@ use crate::racks::{RackRule, group_by_rack};
 
 /// The share of the capacity that stays free, so that the cleaner always has a net yield.
 const MIN_RESERVE_FRACTION: f64 = 0.04;
+/// The padding that is expected of reserved bytes, as a fraction. Small zones have the most.
+const RESERVATION_PADDING_DIVISOR: u64 = 32;
 /// The cleaner keeps one segment in this many writable.
 const TARGET_CAPACITY_DIVISOR: u64 = 512;
 /// On small drives it keeps this many zones each, which a burst at the drives' full rate fills in 5 s.
@@ -149,7 +151,20 @@ impl Capacity {
         let shard_bytes = shards
             .iter()
             .map(|shard| shard.maintenance.unreclaimable_bytes);
-        self.compute_reserve(shard_bytes.sum::<u64>() + self.metadata_copy_bytes)
+        let reserved_bytes =
+            self.compute_reserve(shard_bytes.sum::<u64>() + self.metadata_copy_bytes);
+        (reserved_bytes + self.estimate_reservation_overhead(shards)).min(self.total_bytes())
+    }
+
+    /// Returns the padding and the partly written segments that writes into the ranges of `fallocate` may add.
+    /// Unlike other writes, those cannot be refused when the last segments are taken.
+    fn estimate_reservation_overhead(&self, shards: &[ShardReport]) -> u64 {
+        let overheads = shards.iter().map(|shard| {
+            let fallocated_bytes = shard.fallocated_bytes;
+            fallocated_bytes.min(self.segment_bytes)
+                + fallocated_bytes / RESERVATION_PADDING_DIVISOR
+        });
+        overheads.sum()
     }
 
     fn compute_reserve(&self, unreclaimable_bytes: u64) -> u64 {

@@ -1,0 +1,27 @@
+# K750: reservations took the last available byte, and their writes found no segment
+
+## Found by
+
+The simulator's test of the space account, with two shards on 12 drives of 64 zones. Of about 60 new seeds, four stalled in a write to a reserved range, and three ended about one segment above the limit.
+
+## Cause
+
+The available bytes are exact only to padding and partly written segments, so the last 5% are granted only against writable segments. But the zones of unwritten reservations are writable too, so beside a large reservation that rule limited nothing. Its writes then added padding and tails for which no space remained.
+
+## Fix
+
+The reserve grows with each shard's reserved bytes, by 1/32 of them and up to one segment. That space returns as they are written. All seven seeds then passed, and 40 new ones.
+
+A limit on what a shard grants before the others know of it was written first, for the excess of one segment, and was dropped untested. It would not have ended the stalls, and slows writers near the limit.
+
+## Cost
+
+While bytes are reserved, `statfs` shows that much less.
+
+## What remains
+
+Two shards can still grant the same last bytes within one report, which this space has to absorb. A single `fallocate` of all available bytes gets no such space, and many short, scattered writes can add more padding than 1/32.
+
+## Tests
+
+`accepted_and_reserved_bytes_commit_after_random_calls_at_a_limit`, with the seeds 124 and 414.

@@ -11,3 +11,5 @@
 **Cost.** Less concurrency under a low limit. A batch still takes 64 descriptors, and each level of a deep tree takes up to three.
 
 **Tests.** `trees/copy_fits_descriptor_limit.py`.
+
+An independent test showed that each concurrent directory also holds its ancestors. The concurrency now allows for chains of 16 (`trees/copy_of_nested_directories_fits_descriptor_limit`); many deeper ones can still give `EMFILE` under a low limit.

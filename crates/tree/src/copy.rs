@@ -29,7 +29,9 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 
 use crate::attributes::InodeAttributes;
-use crate::copy_entry::{clone_file, copy_file, copy_node, link_inode, update_existing};
+use crate::copy_entry::{
+    LinkSources, clone_file, copy_file, copy_node, link_inode, update_existing,
+};
 use crate::directory::{Cursor, Directory, NO_TOKEN, get_descriptor_path, get_file_id};
 use crate::walk::{Visitor, report_children, walk_tree};
 use crate::{Progress, count_fitting_tasks, run_blocking};
@@ -62,6 +64,7 @@ struct Job {
     is_clone: bool,
     permits: Arc<Semaphore>,
     link_targets: Mutex<HashMap<(u64, InodeId), watch::Receiver<LinkTarget>>>,
+    link_sources: LinkSources,
     progress: Arc<dyn Progress>,
 }
 
@@ -144,6 +147,7 @@ async fn run_job(
             count_fitting_tasks(1).clamp(BATCH_PERMIT_COUNT as usize, PERMIT_COUNT),
         )),
         link_targets: Mutex::default(),
+        link_sources: LinkSources::default(),
         progress,
     };
     let walk = async { walk_tree(Copier::new(input, output, PathBuf::new(), job.into())?).await };
@@ -206,7 +210,8 @@ impl Copier {
             ..
         } = self;
         if self.may_have_entries.load(Relaxed)
-            && update_existing(source, destination, &entry.name)? == Some(true)
+            && update_existing(&self.job.link_sources, source, destination, &entry.name)?
+                == Some(true)
         {
             return Ok(None);
         }
@@ -232,8 +237,12 @@ impl Copier {
             let updates = std::mem::take(&mut batch).into_iter().map(|entry| {
                 let copier = self.clone();
                 run_blocking(move || {
-                    let result =
-                        update_existing(&copier.source, &copier.destination, &entry.0.name);
+                    let result = update_existing(
+                        &copier.job.link_sources,
+                        &copier.source,
+                        &copier.destination,
+                        &entry.0.name,
+                    );
                     match result {
                         Ok(Some(true)) => (result, copier.check_link_source(entry)),
                         _ => (result, entry),

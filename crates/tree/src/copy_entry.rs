@@ -1,5 +1,6 @@
 //! Copies one entry that is not a directory. Every function blocks.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
@@ -7,6 +8,7 @@ use std::sync::Once;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, SeekFrom, Stat};
 use rustix::io::Errno;
 use shinglefs_protocol::batch::{EntryChange, TOKEN_XATTR};
@@ -15,6 +17,8 @@ use twox_hash::XxHash3_64;
 
 use crate::attributes::{InodeAttributes, has_same_version};
 use crate::directory::{Directory, get_descriptor_path};
+
+pub type LinkSources = Mutex<HashMap<u64, (u64, u64)>>;
 
 const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -91,8 +95,10 @@ fn copy_content(input: &File, output: &File, status: &Stat) -> Result<()> {
 }
 
 /// Returns whether the entry of `destination`, if any, is equal, and then updates its attributes. Its other
-/// links must be those of the source, or they would change too.
+/// links must be those of the source, or they would change too. `link_sources` has the device and inode of the
+/// source that each existing inode with several links stands for.
 pub fn update_existing(
+    link_sources: &LinkSources,
     source: &Directory,
     destination: &Directory,
     name: &[u8],
@@ -109,7 +115,15 @@ pub fn update_existing(
     let read_target = |link: &OwnedFd| rustix::fs::readlinkat(link, "", []).ok();
     let is_equal = has_same_version(&attributes.status, &status)
         && status.st_nlink <= attributes.status.st_nlink
-        && read_target(&input) == read_target(&existing);
+        && read_target(&input) == read_target(&existing)
+        && (status.st_nlink == 1 || {
+            let source_id = (attributes.status.st_dev, attributes.status.st_ino);
+            *link_sources
+                .lock()
+                .entry(status.st_ino)
+                .or_insert(source_id)
+                == source_id
+        });
     if is_equal {
         attributes.apply(&existing)?;
     }

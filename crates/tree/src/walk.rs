@@ -15,6 +15,8 @@ use crate::directory::{Cursor, Directory};
 use crate::{Progress, count_fitting_tasks, run_blocking};
 
 const MAX_CONCURRENT_DIRECTORY_COUNT: usize = 128;
+/// Chains of directories up to this length fit in the limit of descriptors.
+const EXPECTED_DEPTH: u64 = 16;
 
 /// A command's state for one directory. Its methods other than `visit_page` may block.
 pub trait Visitor: Send + Sync + Sized + 'static {
@@ -39,8 +41,8 @@ pub trait Visitor: Send + Sync + Sized + 'static {
 
 /// Returns whether every entry succeeded. An error concerns the directory itself, and is not reported yet.
 pub async fn walk_tree(root: impl Visitor) -> Result<bool> {
-    // A copy has the source, its stream and the destination.
-    let permit_count = MAX_CONCURRENT_DIRECTORY_COUNT.min(count_fitting_tasks(3));
+    // A copy has the source, its stream and the destination, for each directory in a permit's chain.
+    let permit_count = MAX_CONCURRENT_DIRECTORY_COUNT.min(count_fitting_tasks(3 * EXPECTED_DEPTH));
     let permits = Arc::new(Semaphore::new(permit_count));
     visit_directory(Arc::new(root), permits).await
 }

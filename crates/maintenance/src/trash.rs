@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_protocol::drive::IoClass;
-use shinglefs_protocol::file::{Attributes, FileKind, GetExtents, Timestamp};
+use shinglefs_protocol::file::{Attributes, FileKind, GetExtents, SetAttributes, Timestamp};
 use shinglefs_protocol::segment::{Extent, GetSegment};
 use shinglefs_protocol::trash::{
     DescribeTrash, ListDamagedTrash, ListTrash, PurgeTrash, RestoreEntry, TrashEntry,
@@ -372,6 +372,8 @@ pub async fn restore_path(
         ..RestoreSummary::default()
     };
     let mut suspect_files = Vec::new();
+    // Each restored directory, and its first restored removal with the directory's time before that.
+    let mut first_removals = BTreeMap::<InodeId, Option<(u64, Option<Timestamp>)>>::new();
     for (depth, level) in std::mem::take(&mut plan.levels).into_iter().enumerate() {
         let damaged_inodes = list_damaged_inodes(cluster, &level).await?;
         let restorations = stream::iter(level).map(|entry| async move {
@@ -390,6 +392,14 @@ pub async fn restore_path(
             match result {
                 Ok(()) => {
                     summary.restored_count += 1;
+                    if entry.target.kind == FileKind::Directory {
+                        first_removals.insert(entry.target.inode, None);
+                    }
+                    if let Some(first) = first_removals.get_mut(&entry.parent)
+                        && first.is_none_or(|(time_ns, _)| entry.time_ns < time_ns)
+                    {
+                        *first = Some((entry.time_ns, entry.parent_time));
+                    }
                     if damaged_inodes.contains(&entry.target.inode) {
                         suspect_files.push((entry.target.inode, plan.get_path(&entry)));
                     }
@@ -402,6 +412,20 @@ pub async fn restore_path(
             break;
         }
     }
+    let times = (first_removals.into_iter()).filter_map(|(inode, first)| Some((inode, first?.1?)));
+    let changes = stream::iter(times).map(|(inode, time)| async move {
+        let request = SetAttributes {
+            inode,
+            modification_time: Some(time),
+            ..SetAttributes::default()
+        };
+        match sessions.mutate(request).await {
+            // A user has removed or sealed the directory since.
+            Ok(_) | Err(Error::File(FileError::StaleInode | FileError::Sealed)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    });
+    changes.buffered(CONCURRENCY).try_collect::<()>().await?;
     sessions.close().await;
     let reader = &SegmentReader::new(cluster.clone());
     let checks = stream::iter(suspect_files).map(|(inode, path)| async move {

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::file::{Attributes, EntryTarget};
+use crate::file::{Attributes, EntryTarget, Timestamp};
 use crate::lease::CacheKey;
 use crate::{InodeId, ShardId, define_mutations, define_queries};
 
@@ -33,6 +33,9 @@ pub struct TrashEntry {
     pub time_ns: u64,
     pub name: Bytes,
     pub target: EntryTarget,
+    /// The modification time of `parent` before the removal, from the rules `V8` on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent_time: Option<Timestamp>,
 }
 
 /// Lists the removed entries of one shard by parent and time. An empty page is the end.

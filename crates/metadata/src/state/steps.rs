@@ -143,6 +143,13 @@ impl ShardState {
 
     /// Applies checked `steps`. An inode that they create gets `new_inode_sequence`.
     pub(super) fn apply_steps(&mut self, steps: &[Step], new_inode_sequence: u64, time: Timestamp) {
+        // A change removes at most one entry into the trash.
+        let parent_time_ns = steps.iter().find_map(|step| match step {
+            Step::TrashEntry { parent, .. } if self.rules_version >= RulesVersion::V8 => {
+                Some(self.inodes.get_inode(*parent).ok()?.modification_time_ns)
+            }
+            _ => None,
+        });
         for step in steps {
             self.edit_trees().track_link_change(step);
             match step {
@@ -189,9 +196,12 @@ impl ShardState {
                     parent,
                     name,
                     target,
-                } => self
-                    .trash
-                    .insert_entry(*parent, Entry::new(name, *target), time),
+                } => self.trash.insert_entry(
+                    *parent,
+                    Entry::new(name, *target),
+                    time,
+                    parent_time_ns,
+                ),
                 Step::DropLink { inode, parent } => self.drop_link(*inode, *parent, time),
                 Step::MoveInode {
                     inode,

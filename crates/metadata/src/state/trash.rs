@@ -111,6 +111,7 @@ impl ShardState {
                 inode: InodeId::default(),
                 kind: FileKind::Regular,
             },
+            parent_time: None,
         });
         marker
             .into_iter()

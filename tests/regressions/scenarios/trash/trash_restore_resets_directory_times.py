@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K642
 """`trash restore` "returns a file or tree with its attributes", which include a directory's mtime.
 

@@ -14,7 +14,7 @@ use shinglefs_protocol::{InodeId, SegmentId};
 
 use super::directories::{Directory, Entry};
 use super::extent_location::ExtentLocation;
-use super::inode::Inode;
+use super::inode::{Inode, convert_to_timestamp};
 use super::packed_items::{PackedItems, Row};
 use super::paged_map::{Page, PagedMap};
 use super::pinned_segments::{PinRecord, PinnedSegments};
@@ -30,6 +30,16 @@ impl Row<2> for (u64, InodeId) {
 
     fn from_columns([time_ns, inode]: [u64; 2]) -> Self {
         (time_ns, InodeId(inode))
+    }
+}
+
+impl Row<2> for (u64, i64) {
+    fn to_columns(&self) -> [u64; 2] {
+        [self.0, self.1 as u64]
+    }
+
+    fn from_columns([time_ns, parent_time_ns]: [u64; 2]) -> Self {
+        (time_ns, parent_time_ns as i64)
     }
 }
 
@@ -74,6 +84,7 @@ pub enum TrashRecord {
     Details(InodeId, InodeDetails),
     Segment(SegmentId, SegmentTrash),
     Pin(PinRecord),
+    ParentTimes(Page<u64, i64>),
 }
 
 #[derive(Clone, Default)]
@@ -83,6 +94,8 @@ pub struct TrashTables {
     queue: PagedMap<u64, InodeId, PackedItems<2>>,
     /// By parent and time.
     entries: PagedMap<(InodeId, u64), Entry>,
+    /// By the time of an entry: the modification time of its parent before the removal.
+    parent_times: PagedMap<u64, i64, PackedItems<2>>,
     /// The change time is the key in `queue`.
     inodes: PagedMap<InodeId, Inode>,
     /// They may refer to segments that have been freed.
@@ -103,6 +116,7 @@ impl TrashTables {
         self.queue.estimate_memory_bytes()
             + self.entries.estimate_memory_bytes()
             + self.inodes.estimate_memory_bytes()
+            + self.parent_times.len() as u64 * size_of::<(u64, i64)>() as u64
             + self.extents.len() as u64 * EXTENT_ROW_BYTES
             + self.segments.len() as u64 * TABLE_ROW_BYTES
             + self.variable_bytes
@@ -168,12 +182,24 @@ impl TrashTables {
             time_ns,
             name: Bytes::copy_from_slice(entry.name()),
             target: entry.target(),
+            parent_time: (self.parent_times.iter_from(time_ns).next())
+                .filter(|row| row.0 == time_ns)
+                .map(|row| convert_to_timestamp(row.1)),
         })
         .collect()
     }
 
-    pub fn insert_entry(&mut self, parent: InodeId, entry: Entry, time: Timestamp) {
+    pub fn insert_entry(
+        &mut self,
+        parent: InodeId,
+        entry: Entry,
+        time: Timestamp,
+        parent_time_ns: Option<i64>,
+    ) {
         let time_ns = self.push_item(parent, time);
+        if let Some(parent_time_ns) = parent_time_ns {
+            self.parent_times.insert(time_ns, parent_time_ns);
+        }
         self.variable_bytes += entry.estimate_heap_bytes();
         self.entries.insert((parent, time_ns), entry);
     }
@@ -182,6 +208,7 @@ impl TrashTables {
         let entry = self.entries.remove(&(parent, time_ns))?;
         self.variable_bytes -= entry.estimate_heap_bytes();
         self.queue.remove(&time_ns);
+        self.parent_times.remove(&time_ns);
         Some(entry)
     }
 
@@ -325,6 +352,8 @@ impl TrashTables {
     }
 
     pub fn into_records(self) -> impl Iterator<Item = TrashRecord> {
+        // An empty table has one page, which earlier releases could not read.
+        let parent_times = (self.parent_times.len() > 0).then(|| self.parent_times.into_pages());
         std::iter::once(TrashRecord::Counters(self.counters))
             .chain(self.queue.into_pages().map(TrashRecord::Queue))
             .chain(self.entries.into_pages().map(TrashRecord::Entries))
@@ -335,6 +364,12 @@ impl TrashTables {
             )
             .chain((self.segments.into_iter()).map(|(id, row)| TrashRecord::Segment(id, row)))
             .chain(self.pins.into_records().map(TrashRecord::Pin))
+            .chain(
+                parent_times
+                    .into_iter()
+                    .flatten()
+                    .map(TrashRecord::ParentTimes),
+            )
     }
 
     /// Returns whether the record is valid.
@@ -352,6 +387,7 @@ impl TrashTables {
             }
             TrashRecord::Inodes(page) => return self.inodes.append_page(page),
             TrashRecord::Extents(page) => return self.extents.append_page(page),
+            TrashRecord::ParentTimes(page) => return self.parent_times.append_page(page),
             TrashRecord::Details(id, details) => self.insert_details(id, details),
             TrashRecord::Segment(id, row) => self.insert_segment(id, row),
             TrashRecord::Pin(record) => self.pins.restore_record(record),

@@ -1,0 +1,27 @@
+# K642: `trash restore` reordered the times of directories
+
+## Found by
+
+An independent model-run test that followed the manual.
+
+## Symptom
+
+Each restored directory had the time of the restore, so a job that chose the latest step by time took an older one.
+
+## Cause
+
+The removal of a directory's first entry replaced its modification time, and nothing kept the earlier one.
+
+## Fix
+
+Each entry of the trash has its parent's time before the removal. At its end, a restore gives each directory that it has brought back the time of its first restored entry. A directory that still existed keeps the time of the restore, since its users must notice the change.
+
+Rejected: the latest time of a directory's entries, which is wrong after `utimensat` or a copy; and one time for each directory, which fits only the latest deletion.
+
+## Cost
+
+16 bytes for each entry of the trash. It needs the rules `V8`. An interrupted restore leaves the time of the restore on the directories that it has brought back.
+
+## Tests
+
+`trash/trash_restore_resets_directory_times`.

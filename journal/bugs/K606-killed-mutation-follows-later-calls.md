@@ -21,7 +21,9 @@ Letting the mutation finish before later calls was rejected: a commit would wait
 
 ## Cost
 
-One or two commits for each abandoned mutation. Until protocol version 10 is active, later mutations of the shard wait for the older pending ones instead.
+One or two commits for each abandoned mutation. The fix needs protocol version 10.
+
+Under version 9, the first version let later mutations wait for the older pending ones. An independent test showed that one killed call on each of two mounts then deadlocked both, so version 9 behaves as in 7321e86e.
 
 ## What remains
 

@@ -14,8 +14,8 @@ To move the dentry, the mount resolves the new parent's path. Its lookup of `run
 
 ## Fix
 
-A restoration gives up at once if the new path leads through the lookup that has started it. The outer move then completes, as does the next one after an application's own lookup.
+A restoration gives up at once if the new path leads through a lookup that waits for a restoration. The first version checked only its own lookup, and an independent test showed a cycle of two with crossed moves. The outer move then completes, as does the next one after an application's own lookup.
 
 ## Tests
 
-`names/parent_follows_move_below_former_name`.
+`names/parent_follows_move_below_former_name` and `names/parent_follows_crossed_moves`.

@@ -14,12 +14,14 @@ The kernel closes the files one by one, and each `FLUSH` waited for 2 s before i
 
 ## Fix
 
-The dispatcher remembers a killed thread for 10 s, and abandons its further requests as soon as they would wait. Their commits continue. The first request still waits, now for 1.5 s, so that
+The dispatcher remembers a thread with an abandoned commit for 10 s, and abandons its further requests as soon as they would wait. Their commits continue. The first request still waits, now for 1.5 s, so that
 a killed process on a healthy cluster exits after its commits.
 
 ## Cost
 
-None.
+If one file's commit takes over 1.5 s, the process exits before the commits of its later files.
+
+The first version remembered a thread after any abandoned request. An independent test showed that a process which had waited for a lease then exited before its commits on a healthy cluster (`signals/killed_process_commits_files_before_exit`).
 
 ## Tests
 

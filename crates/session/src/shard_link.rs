@@ -196,8 +196,10 @@ impl ShardLink {
     async fn retain_requests(&self, cluster: &ClusterClient, session: &Session) -> Infallible {
         let _guard = scopeguard::guard(&session.window, Window::end_session);
         let mut maps = cluster.watch_map();
+        session.window.set_retention_support(false);
         let is_active = maps.wait_for(|map| has_version_10(map)).await.is_ok();
         assert!(is_active, "the cluster client holds the sender of its maps");
+        session.window.set_retention_support(true);
         loop {
             let retention = session.window.wait_for_retention().await;
             let request = SessionRequest {

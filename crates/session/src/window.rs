@@ -36,6 +36,9 @@ struct State {
     abandoned: BTreeSet<u64>,
     /// Whether the session has ended, which fences all of its mutations.
     is_ended: bool,
+    /// Whether the active protocol version has no retention. A pending mutation may wait for a new
+    /// one, so that cannot wait for a fence instead.
+    lacks_retention: bool,
     method_permits: BTreeMap<u16, Arc<Semaphore>>,
 }
 
@@ -66,7 +69,9 @@ impl State {
     }
 
     fn may_add_slot(&self, size: u64) -> bool {
-        !self.is_full(size) && !self.is_fence_blocked() && self.abandoned.is_disjoint(&self.listed)
+        !self.is_full(size)
+            && (self.lacks_retention || !self.is_fence_blocked())
+            && self.abandoned.is_disjoint(&self.listed)
     }
 
     /// Call it once the shard has applied a request with `completed_below`.
@@ -128,6 +133,11 @@ impl Window {
     /// Whether the shard may execute `sequence` even after a request with a higher `completed_below`.
     pub(crate) fn may_be_retained(&self, sequence: u64) -> bool {
         self.state.lock().listed.contains(&sequence)
+    }
+
+    pub(crate) fn set_retention_support(&self, is_supported: bool) {
+        self.state.lock().lacks_retention = !is_supported;
+        self.advanced.notify_waiters();
     }
 
     /// Call it when no further retention follows, so that the waiting mutations learn of the session's end.
@@ -239,6 +249,16 @@ mod tests {
 
     fn try_acquire_slot(window: &Window, method: u16) -> Option<Slot<'_>> {
         window.acquire_slot(method).now_or_never()
+    }
+
+    #[test]
+    fn abandoned_mutation_blocks_no_other_without_retention() {
+        let window = Window::new(SIZE);
+        let _pending = try_acquire_slot(&window, 0).unwrap();
+        drop(try_acquire_slot(&window, 0));
+        assert!(try_acquire_slot(&window, 1).is_none());
+        window.set_retention_support(false);
+        assert!(try_acquire_slot(&window, 1).is_some());
     }
 
     #[test]

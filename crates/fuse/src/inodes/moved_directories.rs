@@ -17,6 +17,7 @@ use crate::expiring_map::ExpiringMap;
 use crate::inodes::aliases::Location;
 use crate::inodes::table::InodeTable;
 use crate::kernel::node_calls::{CALL_TIMEOUT, LOCK_TIMEOUT, LONG_LOCK_TIMEOUT, NodeCalls};
+use crate::requests::pending::PendingRequests;
 
 /// A search costs two requests for each ancestor, and fails for a directory outside the mount's root.
 const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -26,6 +27,8 @@ pub struct MovedDirectories {
     nodes: Arc<InodeTable>,
     calls: NodeCalls,
     failed_searches: ExpiringMap<INodeNo, ()>,
+    /// The lookups that wait for [`Self::restore_dentry`].
+    pending_lookups: PendingRequests<Location>,
 }
 
 impl MovedDirectories {
@@ -35,18 +38,19 @@ impl MovedDirectories {
             nodes: calls.nodes.clone(),
             calls,
             failed_searches: ExpiringMap::new(SEARCH_RETRY_DELAY),
+            pending_lookups: PendingRequests::default(),
         }
     }
 
     /// Call it before a reply to `GETATTR`, which precedes each step from `node` to its parent.
     pub async fn update_location(&self, node: INodeNo) {
-        self.attach_node(node, None, LONG_LOCK_TIMEOUT).await;
+        self.attach_node(node, false, LONG_LOCK_TIMEOUT).await;
     }
 
     /// Call it from the lookup of `old_location` that follows the invalidation of the dentry of `node`.
     pub async fn restore_dentry(&self, node: INodeNo, old_location: &Location) {
-        self.attach_node(node, Some(old_location), LOCK_TIMEOUT)
-            .await;
+        let _lookup = self.pending_lookups.add_request(old_location.clone());
+        self.attach_node(node, true, LOCK_TIMEOUT).await;
     }
 
     /// Call it before a lookup returns the directory `inode`. An alias would not have its locks.
@@ -74,10 +78,7 @@ impl MovedDirectories {
         Box::pin(move_directory).await;
     }
 
-    async fn attach_node(
-        &self, node: INodeNo, pending_lookup: Option<&Location>, lock_timeout: Duration,
-    ) {
-        let is_invalidated = pending_lookup.is_some();
+    async fn attach_node(&self, node: INodeNo, is_invalidated: bool, lock_timeout: Duration) {
         let (inode, location, is_attached) = {
             let directories = self.nodes.directories.read();
             let Some(location) = directories.find_location(node) else {
@@ -98,7 +99,7 @@ impl MovedDirectories {
             let location = match self.nodes.is_at_location(inode, &location).await {
                 true if is_attached => return Some(true),
                 true => location,
-                false => self.search_location(inode, pending_lookup).await?,
+                false => self.search_location(inode, is_invalidated).await?,
             };
             // A late reply for the old name creates an alias, which must not displace the older node.
             let attached_node = self.nodes.directories.read().find_node(&location);
@@ -123,17 +124,23 @@ impl MovedDirectories {
 
     /// Asks the shards for the path of `directory`, and makes the kernel look its parent up.
     ///
-    /// Returns `None` if that walk would wait for `pending_lookup`. The directory's next `GETATTR` then moves it.
+    /// For a directory that `is_invalidated`, it returns `None` if that walk would wait for a restoration, which
+    /// may be waiting for this one. The directory's next `GETATTR` then moves it.
     async fn search_location(
-        &self, mut directory: InodeId, pending_lookup: Option<&Location>,
+        &self, mut directory: InodeId, is_invalidated: bool,
     ) -> Option<Location> {
-        let pending_entry =
-            pending_lookup.map(|(parent, name)| (self.nodes.get_inode(*parent), name));
+        let lookups = self
+            .pending_lookups
+            .list_values()
+            .into_iter()
+            .filter(|_| is_invalidated);
+        let pending_entries =
+            Vec::from_iter(lookups.map(|(parent, name)| (self.nodes.get_inode(parent), name)));
         let (root, mut names) = (self.nodes.get_inode(INodeNo::ROOT), Vec::new());
         while directory != root {
             let name;
             (directory, name) = self.client.find_directory_entry(directory).await.ok()??;
-            if !names.is_empty() && pending_entry == Some((directory, &name)) {
+            if !names.is_empty() && pending_entries.contains(&(directory, name.clone())) {
                 return None;
             }
             names.push(name);

@@ -28,7 +28,7 @@ use crate::takeover::gate::{Admission, RequestClass, RequestGate};
 const KILL_POLL_INTERVAL: Duration = Duration::from_millis(1500);
 /// An abandoned mutation is answered once it is fenced, or after this time if its shard is unreachable.
 const FENCE_TIMEOUT: Duration = Duration::from_millis(300);
-/// A killed thread closes its files one by one. For this long, those requests are abandoned without a wait.
+/// A killed thread closes its files one by one. For this long after an abandoned commit, those requests are abandoned without a wait.
 const KILLED_CALLER_RETENTION: Duration = Duration::from_secs(10);
 /// An interrupt can arrive before its request has begun to wait for it.
 const INTERRUPT_RETENTION: Duration = Duration::from_secs(60);
@@ -116,7 +116,10 @@ impl Dispatcher {
                 if killed_callers.get(&caller).is_none() || !caller.is_killed() {
                     wait_for_kill(Some(caller)).await;
                 }
-                killed_callers.insert(caller, ());
+                // Another kind of request may have waited for a lease, while commits succeed.
+                if matches!(kind, RequestKind::Commit) {
+                    killed_callers.insert(caller, ());
+                }
             };
             let mut operation = pin!(Some(operation));
             let result = tokio::select! {

@@ -41,6 +41,21 @@ pub enum InheritedFiles {
     },
 }
 
+/// A process whose parent has exited, so that its ancestors no longer show from which process it descends.
+#[derive(Clone, Copy)]
+pub struct Orphan {
+    pub session_id: i32,
+    /// In `CLOCK_BOOTTIME`.
+    pub start_time: Duration,
+}
+
+/// What can give a process the locks of another one that is not its ancestor.
+#[derive(Clone)]
+pub struct ProcessScan {
+    pub inherited_files: InheritedFiles,
+    pub orphan: Option<Orphan>,
+}
+
 /// The files to which a process can store without a request.
 pub enum MappableFiles {
     /// By the kernel's inode number.
@@ -66,7 +81,7 @@ pub struct Processes {
     device: (u32, u32),
     process_ids: ExpiringMap<Caller, ProcessIds>,
     /// The result for a process depends on its ancestors.
-    inherited_files: ExpiringMap<ProcessIds, InheritedFiles>,
+    scans: ExpiringMap<ProcessIds, ProcessScan>,
 }
 
 /// Lists the ancestors in `process_ids` that no `execve` is known to separate from its first process.
@@ -76,6 +91,48 @@ pub fn list_fork_parents(process_ids: &[i32]) -> Vec<i32> {
     (process_ids.windows(2))
         .map_while(|pair| may_be_forked(pair[0]).then_some(pair[1]))
         .collect()
+}
+
+pub fn find_session_id(process_id: i32) -> Option<i32> {
+    // SAFETY: the call takes no pointer.
+    Some(unsafe { libc::getsid(process_id) }).filter(|id| *id >= 0)
+}
+
+fn read_start_time(process_id: i32) -> Option<Duration> {
+    Caller::from_thread_id(process_id as u32)?.read_start_time()
+}
+
+/// Inspects the first of `process_ids`. A process has the session of its original parent, unless it leads
+/// its own. It blocks.
+fn identify_orphan(process_ids: &[i32]) -> Option<Orphan> {
+    let &[id, parent_id, ..] = process_ids else {
+        return None;
+    };
+    let session_id = find_session_id(id).filter(|session_id| {
+        *session_id != id && Some(*session_id) != find_session_id(parent_id)
+    })?;
+    Some(Orphan {
+        session_id,
+        start_time: read_start_time(id)?,
+    })
+}
+
+/// Lists `process_ids` and their descendants. It blocks.
+fn list_descendants(mut process_ids: Vec<i32>) -> BTreeSet<i32> {
+    let mut descendant_ids = BTreeSet::new();
+    while let Some(id) = process_ids.pop() {
+        if descendant_ids.insert(id)
+            && let Ok(threads) =
+                procfs::process::Process::new(id).and_then(|process| process.tasks())
+        {
+            let child_ids = threads
+                .flatten()
+                .flat_map(|thread| thread.children())
+                .flatten();
+            process_ids.extend(child_ids.map(|id| id as i32));
+        }
+    }
+    descendant_ids
 }
 
 /// Orders the open file descriptions of two descriptors. If `kcmp` fails, they differ.
@@ -103,7 +160,8 @@ fn compare_descriptions(thread_id: i32, first: u32, second: u32) -> Ordering {
 struct Descriptor {
     number: u32,
     inode_number: u64,
-    is_mappable: bool,
+    /// Bits of [`READ_WRITE_MODE`].
+    mode: u32,
 }
 
 /// Runs `scan` on a thread of a process, whose id it also gets. A process that has exited has the default
@@ -140,7 +198,7 @@ fn list_descriptors(thread: Caller, device: (u32, u32)) -> Option<Vec<Descriptor
         Ok((mode != 0).then_some(Descriptor {
             number,
             inode_number,
-            is_mappable: mode == READ_WRITE_MODE,
+            mode,
         }))
     };
     let mut descriptors = Vec::new();
@@ -179,12 +237,14 @@ fn count_handles(process_id: i32, device: (u32, u32)) -> Option<BTreeMap<u64, us
     })
 }
 
-/// Lists the inode numbers of a process's `O_RDWR` descriptors and shared mappings on `device`. It blocks.
-fn scan_mappable_files(process_id: i32, device: (u32, u32)) -> Option<BTreeSet<u64>> {
+/// Lists the inode numbers of a process's shared mappings on `device`, and of its descriptors that have all bits
+/// of `mode`. It blocks.
+fn scan_writable_files(process_id: i32, device: (u32, u32), mode: u32) -> Option<BTreeSet<u64>> {
     scan_process(process_id, |thread, _| {
         // Descriptors come first, because another thread can map one and close it.
-        let opened = (list_descriptors(thread, device)?.into_iter())
-            .filter_map(|descriptor| descriptor.is_mappable.then_some(descriptor.inode_number));
+        let opened = (list_descriptors(thread, device)?.into_iter()).filter_map(|descriptor| {
+            (descriptor.mode & mode == mode).then_some(descriptor.inode_number)
+        });
         let mapped = (thread.list_mapped_files()?.into_iter())
             .filter_map(|(file_device, number)| (file_device == device).then_some(number));
         Some(opened.chain(mapped).collect())
@@ -196,7 +256,7 @@ impl Processes {
         Self {
             device,
             process_ids: ExpiringMap::new(CACHE_TTL),
-            inherited_files: ExpiringMap::new(CACHE_TTL),
+            scans: ExpiringMap::new(CACHE_TTL),
         }
     }
 
@@ -216,42 +276,76 @@ impl Processes {
 
     pub async fn list_mappable_files(&self, process_id: i32) -> MappableFiles {
         let device = self.device;
-        let scan = run_kernel_call(move || Ok(scan_mappable_files(process_id, device)));
+        Self::run_file_scan(move || scan_writable_files(process_id, device, READ_WRITE_MODE)).await
+    }
+
+    /// Does the same for `process_ids` and their descendants. If `includes_write_only`, their `O_WRONLY`
+    /// descriptors count too.
+    pub async fn list_files_of_descendants(
+        &self, process_ids: Vec<i32>, includes_write_only: bool,
+    ) -> MappableFiles {
+        let device = self.device;
+        let mode = if includes_write_only {
+            libc::S_IWUSR
+        } else {
+            READ_WRITE_MODE
+        };
+        Self::run_file_scan(move || {
+            let mut numbers = BTreeSet::new();
+            for id in list_descendants(process_ids) {
+                numbers.extend(scan_writable_files(id, device, mode)?);
+            }
+            Some(numbers)
+        })
+        .await
+    }
+
+    async fn run_file_scan(
+        scan: impl FnOnce() -> Option<BTreeSet<u64>> + Send + 'static,
+    ) -> MappableFiles {
+        let scan = run_kernel_call(move || Ok(scan()));
         match tokio::time::timeout(SCAN_TIMEOUT, scan).await {
             Ok(Ok(Some(numbers))) => MappableFiles::Known(numbers),
             _ => MappableFiles::Unknown,
         }
     }
 
-    /// Returns the cached result of [`Self::list_inherited_files`].
-    pub fn find_inherited_files(&self, process_ids: &[i32]) -> Option<InheritedFiles> {
-        self.inherited_files.get(&process_ids.into())
+    /// Returns the cached result of [`Self::scan_inheritance`].
+    pub fn find_scan(&self, process_ids: &[i32]) -> Option<ProcessScan> {
+        self.scans.get(&process_ids.into())
     }
 
     /// Lists the files of which the first of `process_ids` has more handles than all of them have
     /// opened. It has the others from a process that is no longer its ancestor, or through a socket.
-    pub async fn list_inherited_files(
-        &self, process_ids: &[i32], files: &FileHandles,
-    ) -> InheritedFiles {
-        if let Some(inodes) = self.find_inherited_files(process_ids) {
-            return inodes;
+    pub async fn scan_inheritance(&self, process_ids: &[i32], files: &FileHandles) -> ProcessScan {
+        if let Some(scan) = self.find_scan(process_ids) {
+            return scan;
         }
-        let (process_id, device) = (process_ids[0], self.device);
+        let (ids, device) = (ProcessIds::from(process_ids), self.device);
         let scan = run_kernel_call(move || {
-            let read_start_time = || Caller::from_thread_id(process_id as u32)?.read_start_time();
-            Ok(count_handles(process_id, device).ok_or_else(read_start_time))
+            let counts = count_handles(ids[0], device).ok_or_else(|| read_start_time(ids[0]));
+            Ok((counts, identify_orphan(&ids)))
         });
-        let inodes = match tokio::time::timeout(SCAN_TIMEOUT, scan).await {
-            Ok(Ok(Ok(counts))) => {
+        let Ok(Ok((counts, orphan))) = tokio::time::timeout(SCAN_TIMEOUT, scan).await else {
+            // A later scan may succeed.
+            let inherited_files = InheritedFiles::Unknown { start_time: None };
+            return ProcessScan {
+                inherited_files,
+                orphan: None,
+            };
+        };
+        let inherited_files = match counts {
+            Ok(counts) => {
                 InheritedFiles::Known(subtract_own_handles(&counts, process_ids, files).into())
             }
-            Ok(Ok(Err(start_time))) => InheritedFiles::Unknown { start_time },
-            // A later scan may succeed.
-            _ => return InheritedFiles::Unknown { start_time: None },
+            Err(start_time) => InheritedFiles::Unknown { start_time },
         };
-        self.inherited_files
-            .insert(process_ids.into(), inodes.clone());
-        inodes
+        let scan = ProcessScan {
+            inherited_files,
+            orphan,
+        };
+        self.scans.insert(process_ids.into(), scan.clone());
+        scan
     }
 }
 

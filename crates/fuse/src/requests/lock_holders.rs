@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use shinglefs_client::{
-    Client, ExclusiveLock, LockRequirement, LockSet, Record, RecordKind, RecordValue,
+    Access, Client, ExclusiveLock, LockRequirement, LockSet, Record, RecordKind, RecordValue,
 };
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{FileLock, LockMode};
@@ -28,7 +28,10 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::cache::unconfirmed_pages::drop_unconfirmed_pages;
 use crate::context::RequestContext;
 use crate::context::callers::Caller;
-use crate::context::processes::{CACHE_TTL, InheritedFiles, Process, Processes, list_fork_parents};
+use crate::context::processes::{
+    CACHE_TTL, InheritedFiles, Orphan, Process, ProcessScan, Processes, find_session_id,
+    list_fork_parents,
+};
 use crate::convert::RequestResult;
 use crate::expiring_map::ExpiringMap;
 use crate::requests::files::FileHandles;
@@ -50,6 +53,8 @@ struct Holder {
     /// It has only `lock`.
     set: Arc<LockSet>,
     identity: HolderIdentity,
+    /// The sessions of its `process_ids`.
+    session_ids: BTreeSet<i32>,
     record: Record,
 }
 
@@ -92,7 +97,7 @@ struct State {
     writer_locks: WriterLocks,
     /// By the handle through which any lock has been taken.
     cache_tasks: BTreeMap<u64, AbortOnDropHandle<()>>,
-    /// By inode and mappable handle: its opener, and then the processes that have filled pages.
+    /// By inode and handle that [`can_change_pages`]: its opener, and then the processes that have filled pages.
     mappers: BTreeMap<(InodeId, u64), Vec<Process>>,
     /// When no session of `holders` was last found to be in doubt.
     confirmation_time: Option<Instant>,
@@ -117,6 +122,12 @@ impl Holder {
         Self {
             lock,
             set,
+            session_ids: identity
+                .process_ids
+                .iter()
+                .copied()
+                .filter_map(find_session_id)
+                .collect(),
             identity,
             record,
         }
@@ -144,9 +155,19 @@ impl Holder {
                 && self.may_have_user(process.uid)
     }
 
-    /// `inherited_files` has those of `process`, and then those of its ancestors.
-    fn may_be_inherited_by(&self, process: &Process, inherited_files: &[InheritedFiles]) -> bool {
-        (inherited_files.iter().enumerate()).any(|(index, files)| match files {
+    fn may_be_ancestor_of(&self, orphan: Orphan) -> bool {
+        self.session_ids.contains(&orphan.session_id) && orphan.start_time >= self.open_time
+    }
+
+    /// `scans` has that of `process`, and then those of its ancestors.
+    fn may_be_inherited_by(&self, process: &Process, scans: &[ProcessScan]) -> bool {
+        (scans.iter().enumerate()).any(|(index, scan)| match &scan.inherited_files {
+            _ if scan
+                .orphan
+                .is_some_and(|orphan| self.may_be_ancestor_of(orphan)) =>
+            {
+                true
+            }
             InheritedFiles::Known(inodes) => inodes.contains(&self.inode.0),
             // An ancestor from before the handle, such as `sshd`, has not inherited it.
             InheritedFiles::Unknown { start_time } => {
@@ -155,6 +176,11 @@ impl Holder {
             }
         })
     }
+}
+
+/// The kernel copies a cached write into its pages before it sends the request, so a write-back can have its bytes.
+fn can_change_pages(open: &OpenFile) -> bool {
+    open.mode.is_mappable || open.mode.is_cached && open.file.access() != Access::ReadOnly
 }
 
 fn compute_open_time(open: &OpenFile) -> Duration {
@@ -274,8 +300,18 @@ impl LockHolders {
             holders.len() - 1
         });
         let Holder {
-            identity, record, ..
+            identity,
+            session_ids,
+            record,
+            ..
         } = &mut holders[index];
+        session_ids.extend(
+            process_ids
+                .into_iter()
+                .flatten()
+                .copied()
+                .filter_map(find_session_id),
+        );
         identity
             .process_ids
             .extend(process_ids.into_iter().flatten());
@@ -298,7 +334,7 @@ impl LockHolders {
 
     /// Records that `sender` has opened `open` or filled pages through it. A write-back names no sender.
     pub fn add_mapper(&self, open: &OpenFile, sender: RequestContext) {
-        if !open.mode.is_mappable {
+        if !can_change_pages(open) {
             return;
         }
         let (process, key) = (
@@ -360,14 +396,12 @@ impl LockHolders {
         }
     }
 
-    /// Lists the sets of the locks that `process` holds only through a descriptor.
-    fn list_inherited_sets(
-        &self, process: &Process, files: &[InheritedFiles],
-    ) -> Vec<Arc<LockSet>> {
-        match files {
+    /// Lists the sets of the locks that `process` holds only through a descriptor, or as an orphan.
+    fn list_inherited_sets(&self, process: &Process, scans: &[ProcessScan]) -> Vec<Arc<LockSet>> {
+        match scans {
             [] => Vec::new(),
             _ => self.list_holder_sets(|holder, _| {
-                holder.may_be_inherited_by(process, files) && !holder.is_related_to(process)
+                holder.may_be_inherited_by(process, scans) && !holder.is_related_to(process)
             }),
         }
     }
@@ -385,10 +419,10 @@ impl LockHolders {
     ) -> Option<Vec<LockRequirement>> {
         let process = self.processes.identify_process(sender);
         let (set, ids) = self.get_writer_locks(&process);
-        let inherited_files: Vec<_> = (0..ids.len())
-            .map(|index| self.processes.find_inherited_files(&ids[index..]))
+        let scans: Vec<_> = (0..ids.len())
+            .map(|index| self.processes.find_scan(&ids[index..]))
             .collect::<Option<_>>()?;
-        let mut sets = self.list_inherited_sets(&process, &inherited_files);
+        let mut sets = self.list_inherited_sets(&process, &scans);
         sets.push(set);
         (sets
             .iter()
@@ -413,8 +447,8 @@ impl LockHolders {
         };
         for process in &processes {
             let (set, ids) = self.get_writer_locks(process);
-            let inherited_files = Box::pin(self.scan_inherited_files(ids, files)).await;
-            sets.extend(self.list_inherited_sets(process, &inherited_files));
+            let scans = Box::pin(self.scan_processes(ids, files)).await;
+            sets.extend(self.list_inherited_sets(process, &scans));
             sets.push(set);
         }
         if sender.is_none() {
@@ -422,8 +456,37 @@ impl LockHolders {
                 (processes.iter()).any(|process| holder.may_share_mappings(process))
                     || holder.may_map_file(inode, state)
             }));
+            sets.extend(Box::pin(self.scan_unconfirmed_holders(inode, files)).await);
         }
         Vec::from_iter(sets.into_iter().map(|set| open.file.require_locks(set)))
+    }
+
+    /// Lists the sets of the unconfirmed locks whose holders can now change the pages of `inode`. No request
+    /// shows that a holder has received a descriptor since it took its lock.
+    async fn scan_unconfirmed_holders(
+        &self, inode: InodeId, files: &FileHandles,
+    ) -> Vec<Arc<LockSet>> {
+        let holders = Vec::from_iter(
+            (self.state.lock().holders.iter())
+                .filter(|holder| !holder.lock.is_released() && !is_valid(&holder.lock))
+                .map(|holder| {
+                    (
+                        holder.set.clone(),
+                        Vec::from_iter(holder.process_ids.clone()),
+                    )
+                }),
+        );
+        let mut sets = Vec::new();
+        for (set, process_ids) in holders {
+            let has_cached_writer = (files.files.read().values()).any(|open| {
+                open.cache.inode == inode && !open.mode.is_mappable && can_change_pages(open)
+            });
+            let scan = self
+                .processes
+                .list_files_of_descendants(process_ids, has_cached_writer);
+            sets.extend(scan.await.may_contain(inode).then_some(set));
+        }
+        sets
     }
 
     /// Waits until the exclusive locks of `sender` are certain, and returns them.
@@ -468,20 +531,20 @@ impl LockHolders {
         }
     }
 
-    async fn scan_inherited_files(&self, ids: &[i32], files: &FileHandles) -> Vec<InheritedFiles> {
-        let mut inherited_files = Vec::new();
+    async fn scan_processes(&self, ids: &[i32], files: &FileHandles) -> Vec<ProcessScan> {
+        let mut scans = Vec::new();
         for index in 0..ids.len() {
-            let scan = self.processes.list_inherited_files(&ids[index..], files);
-            inherited_files.push(scan.await);
+            let scan = self.processes.scan_inheritance(&ids[index..], files);
+            scans.push(scan.await);
         }
-        inherited_files
+        scans
     }
 
     async fn list_locks(&self, process: &Process, files: &FileHandles) -> Vec<Arc<ExclusiveLock>> {
         let ids = self.list_scan_targets(process);
-        let inherited_files = self.scan_inherited_files(ids, files).await;
+        let scans = self.scan_processes(ids, files).await;
         let is_holder = |holder: &&Holder| {
-            holder.is_related_to(process) || holder.may_be_inherited_by(process, &inherited_files)
+            holder.is_related_to(process) || holder.may_be_inherited_by(process, &scans)
         };
         (self.state.lock().holders.iter().filter(is_holder))
             .map(|holder| holder.lock.clone())

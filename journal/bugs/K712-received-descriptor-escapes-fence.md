@@ -1,0 +1,27 @@
+# K712: Stores through a descriptor that a holder received later are not fenced
+
+## Found by
+
+An independent model-run test of the clients.
+
+## Symptom
+
+A holder received an `O_RDWR` descriptor through a socket after it had taken its lock, and mapped it. After the loss, its store and `msync` succeeded, and replaced the next holder's synced bytes.
+
+## Cause
+
+Neither the transfer of a descriptor, nor `mmap`, nor a store to a cached page sends a request. The mount scanned a holder's descriptors and mappings only when it took the lock.
+
+## Fix
+
+While a lock is unconfirmed or lost, each write-back scans that lock's processes and their descendants again. A scan on each write-back under a valid lock was rejected without a trial: every database would pay for it, and reading `/proc/PID/maps` can wait for a `munmap` that waits for the write-back.
+
+## Cost
+
+None while all locks are valid. Otherwise a write-back waits for one scan of up to 2 s for each such lock.
+
+Two cases of such a descriptor remain, both only read from the code: stores that were written back while the lock was valid and are still uncommitted at its loss, and a write-back that follows the holder's last `close` and `munmap` of the file.
+
+## Tests
+
+`locks/lost_lock_fences_stores_through_received_descriptor`.

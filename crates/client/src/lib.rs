@@ -31,7 +31,7 @@ pub use activity::{ActivityRecorder, CompletedFlush};
 pub use copies::CopyMode;
 pub use file::File;
 pub use locks::{ExclusiveLock, LockRequest, LockSet};
-pub use mmap::{ChangeKind, PAGE_BYTES, RangeChange, RecordSeal, SpillFile};
+pub use mmap::{ChangeKind, DroppedPages, PAGE_BYTES, RangeChange, RecordSeal, SpillFile};
 pub use namespace::NewInode;
 pub use namespace::directory::Directory;
 pub use open_inodes::Access;
@@ -41,7 +41,8 @@ pub use space::SpaceStatistics;
 pub use takeover::description::FileDescription;
 pub use takeover::records::{InheritedRecords, Record, RecordKind, RecordStore, RecordValue};
 pub use write::{
-    ErrorReport, LockRequirement, PageInvalidator, RangeLease, RecordLease, WritePosition,
+    CopiedWrite, ErrorReport, LockRequirement, PageInvalidator, RangeLease, RecordLease,
+    WritePosition,
 };
 
 use mmap::PageStore;

@@ -55,6 +55,8 @@ impl OpenInode {
         let mut first_dropped_range = None;
         for (chunk, snapshot) in chunks.iter_mut().zip(snapshots) {
             let may_split = chunk.stores.parts.len() < MAX_CHUNK_PART_COUNT;
+            self.buffer
+                .defer_copied_parts(&mut chunk.stores.parts, true);
             let mut parts = VecDeque::from(std::mem::take(&mut chunk.stores.parts));
             while let Some(mut part) = parts.pop_front() {
                 let page_index =

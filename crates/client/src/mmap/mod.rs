@@ -19,6 +19,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{FileError, InodeId, Result};
 
 pub use changes::{ChangeKind, RangeChange};
@@ -29,11 +30,19 @@ pub use spill::{RecordSeal, SpillFile};
 
 use crate::open_inodes::OpenInode;
 use crate::write::{PagePart, Stores};
-use crate::{Client, File, WritePosition};
+use crate::{Client, File, Record, RecordKind, RecordValue, WritePosition};
 use merge::Page;
 
 /// A merge reads and rewrites a whole chunk.
 const MAX_CHUNK_BYTES: usize = 64 << 10;
+
+/// Its counters are the range of a write-back that the kernel does not repeat, and that no buffer has.
+#[derive(Serialize, Deserialize)]
+pub struct DroppedPages(pub InodeId);
+
+impl RecordValue for DroppedPages {
+    const KIND: RecordKind = RecordKind::DroppedPages;
+}
 
 /// Splits `length_bytes` at `offset` into the offset of each page, and the indexes in the page and in the bytes.
 fn split_into_pages(
@@ -55,7 +64,8 @@ fn split_into_pages(
     })
 }
 
-/// Returns the base of the written-back `page` at `offset`, given the `writes` that `base` may lack.
+/// Returns the base of the written-back `page` at `offset` with the `writes` that `base` may lack, and whether
+/// `page` lacks them too.
 ///
 /// If a fill has raced with a cached write, only the page's bytes show whether the kernel's copy is in it.
 fn add_cached_writes(
@@ -63,9 +73,9 @@ fn add_cached_writes(
     offset: u64,
     page: &[u8],
     writes: &[(u64, Bytes)],
-) -> PageCopy {
+) -> (PageCopy, bool) {
     let Some(old_page) = (!writes.is_empty()).then(|| base.read_page()).flatten() else {
-        return base;
+        return (base, false);
     };
     let mut new_page = old_page;
     for (write_offset, data) in writes {
@@ -83,10 +93,11 @@ fn add_cached_writes(
             .filter(|(left, right)| left == right)
             .count()
     };
-    if new_page == old_page || count_equal_bytes(&new_page) < count_equal_bytes(&old_page) {
-        return base;
+    if new_page == old_page {
+        return (base, false);
     }
-    PageCopy::from_page(new_page)
+    let is_stale = count_equal_bytes(&new_page) < count_equal_bytes(&old_page);
+    (PageCopy::from_page(new_page), is_stale)
 }
 
 impl Client {
@@ -251,6 +262,13 @@ impl File {
         changes.wait_for_changes(ChangeKind::Direct, range).await;
     }
 
+    /// Until the result is dropped, a successor counts the stores to `range` as lost. The kernel takes the pages
+    /// of an aborted write-back for clean.
+    pub fn record_write_back(&self, range: Range<u64>) -> Record {
+        let value = DroppedPages(self.inode.id);
+        (self.inode.client.records()).add_record(&value, [range.start, range.end, 0])
+    }
+
     /// Buffers the mapped `pages` at `offset`. It stalls as [`File::write`] does. If they are refused,
     /// reads still return them, and the flushes of the file report that.
     pub async fn write_pages(&self, write_back: &RangeChange, offset: u64, pages: &[u8]) {
@@ -259,7 +277,8 @@ impl File {
             &self.inode,
             self.inode.client.state.page_store.copy_pages(pages),
         );
-        let (parts, data_version) = self.list_parts(write_back, offset, pages, &copies);
+        let (mut parts, data_version) = self.list_parts(write_back, offset, pages, &copies);
+        inode.buffer.defer_copied_parts(&mut parts, false);
         (inode.buffer).observe_file_version(self.get_cached_attributes().data_version);
         // After a refusal, no further write-back waits for space.
         let charge = match inode
@@ -334,27 +353,36 @@ impl File {
             let (base, base_version) = state.bases.get_base(offset).unzip();
             data_version = data_version.min(base_version.unwrap_or(0));
             let (range, page) = (offset..offset + indexes.len() as u64, &pages[indexes]);
-            let base = (base.map(PageCopy::into_written))
-                .map(|base| add_cached_writes(base, offset, page, &cached_writes));
+            let old_base = base.map(PageCopy::into_written);
+            let (base, is_stale) = (old_base.clone())
+                .map(|base| add_cached_writes(base, offset, page, &cached_writes))
+                .unzip();
+            let is_stale = is_stale == Some(true);
+            let read_base = || {
+                if is_stale { &old_base } else { &base }
+                    .as_ref()
+                    .and_then(PageCopy::read_page)
+            };
             let create_part = |range| PagePart {
                 range,
                 base: base.clone(),
                 content: content.clone(),
             };
-            // A page that was filled again after the kernel's copy still has the bytes of its base.
+            // A page that was filled again after the kernel's copy has the old bytes between its stores.
             for copied in copied_ranges.overlapping(&range) {
-                let part = create_part(copied.start.max(range.start)..copied.end.min(range.end));
-                let is_unchanged =
-                    |base: Page| base[part.get_indexes()] == page[part.get_indexes()];
-                if base
-                    .as_ref()
-                    .and_then(PageCopy::read_page)
-                    .is_some_and(is_unchanged)
-                {
-                    omitted_ranges.insert(part.range);
+                let Some(base) = read_base() else { break };
+                let copied = copied.start.max(range.start)..copied.end.min(range.end);
+                let is_unchanged = |byte_offset: &u64| {
+                    let index = (byte_offset - offset) as usize;
+                    base[index] == page[index]
+                };
+                if copied.clone().all(|byte_offset| is_unchanged(&byte_offset)) {
+                    omitted_ranges.insert(copied);
+                } else if is_stale {
+                    omitted_ranges
+                        .extend(copied.filter(is_unchanged).map(|start| start..start + 1));
                 }
             }
-            let read_base = || base.as_ref().and_then(PageCopy::read_page);
             let comparison = state.padding.compare_page(offset, page, read_base);
             ambiguous_ranges.extend(comparison.ambiguous_range);
             omitted_ranges.extend(comparison.omitted_ranges);

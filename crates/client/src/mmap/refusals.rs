@@ -20,8 +20,19 @@ impl File {
 }
 
 impl OpenInode {
-    /// Flushes `buffer` together with the refused stores. Fails if one is refused again.
+    /// Does what [`Self::flush_with_refused_stores`] does, and commits what replaces the deferred stores.
     pub(crate) async fn flush_with_stores(self: &Arc<Self>, buffer: &FileBuffer) -> Result<()> {
+        // A write can take over buffered stores, and be buffered itself, during the first flush.
+        let deferral_count = self.buffer.count_finished_deferrals();
+        self.flush_with_refused_stores(buffer).await?;
+        if self.buffer.wait_for_deferrals().await > deferral_count {
+            Box::pin(self.flush_with_refused_stores(buffer)).await?;
+        }
+        Ok(())
+    }
+
+    /// Flushes `buffer` together with the refused stores. Fails if one is refused again.
+    async fn flush_with_refused_stores(self: &Arc<Self>, buffer: &FileBuffer) -> Result<()> {
         let refusal_count = self
             .buffer
             .access_refused_stores(|stores| stores.refusal_count());
@@ -62,6 +73,7 @@ impl OpenInode {
 
 impl MmapWriteOwner for OpenInode {
     fn retry_mmap_writes(self: Arc<Self>, buffer: &FileBuffer) -> BoxFuture<'_, Result<()>> {
-        Box::pin(async move { self.flush_with_stores(buffer).await })
+        // A recall must not wait for a copied write, which may wait for the other mount.
+        Box::pin(async move { self.flush_with_refused_stores(buffer).await })
     }
 }

@@ -5,6 +5,7 @@
 //! - A file's writes commit in issue order, so a size never precedes its bytes.
 //! - Each accepted byte that is dropped enters the file's [`DroppedWrites`].
 
+mod copied_writes;
 mod dispatch;
 mod dropped_writes;
 mod file_state;
@@ -35,6 +36,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::RecordStore;
+pub use copied_writes::CopiedWrite;
 pub(crate) use dropped_writes::DroppedWrites;
 pub use dropped_writes::ErrorReport;
 use file_state::FileState;
@@ -511,7 +513,7 @@ impl FileBuffer {
             (!is_stale).then(|| BufferSample {
                 writes,
                 end_offset: file.get_pending().map_or(0, |pending| pending.end_offset),
-                refused_parts: file.refused_stores.list_parts(range),
+                refused_parts: file.list_unbuffered_parts(range),
             })
         })
     }

@@ -175,7 +175,11 @@ impl FileState {
         let mut dropped_ranges = Vec::new();
         for part in parts.iter().cloned() {
             match is_refusal(&error) && !part.content.exceeds_memory_limit() {
-                true => self.refused_stores.add_newest_part(part),
+                true => {
+                    let Range { start, end } = part.range;
+                    self.record.add_write(WritePosition::At(start), end - start);
+                    self.refused_stores.add_newest_part(part);
+                }
                 false => dropped_ranges.push(part.range),
             }
         }
@@ -222,14 +226,22 @@ impl FileBuffer {
         self.access_file(|file| access(&mut file.refused_stores))
     }
 
-    /// Whether stores are buffered or refused.
+    /// Whether stores are buffered, refused or deferred.
     pub(crate) fn has_stores(&self) -> bool {
-        self.access_file(|file| file.has_buffered_stores() || !file.refused_stores.is_empty())
+        self.access_file(|file| {
+            file.has_buffered_stores()
+                || !file.refused_stores.is_empty()
+                || file.copied_writes.has_parts()
+        })
     }
 
     /// Keeps the `parts` of a write-back that has failed with `error`, or records them as dropped.
     pub(crate) fn refuse_stores(&self, parts: &[PagePart], error: Error) {
-        (self.0.shard).change_file(self.0.inode, |file| file.refuse_parts(parts, error));
+        let Registration { shard, inode, .. } = &*self.0;
+        shard.change_file(*inode, |file| {
+            file.record.create_record(&shard.context.records, *inode);
+            file.refuse_parts(parts, error);
+        });
     }
 
     /// Call it when no handle is left that could read or flush them.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use fuser::RequestId;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use shinglefs_client::{ChangeKind, PAGE_BYTES};
+use shinglefs_client::{ChangeKind, CopiedWrite, PAGE_BYTES};
 
 use crate::cache::last_page::find_zeroable_range;
 use crate::cache::pages::round_to_pages;
@@ -32,6 +32,8 @@ pub struct CachedWrite<'a> {
     pub zeroable_range: Option<Range<u64>>,
     thread: Option<Caller>,
     refilled_range: Mutex<Option<Range<u64>>>,
+    /// Set until the write is buffered or has failed.
+    copied_write: Mutex<Option<CopiedWrite>>,
 }
 
 impl<'a> CachedWrite<'a> {
@@ -40,6 +42,7 @@ impl<'a> CachedWrite<'a> {
         let refilled_range = open.cache.racing_requests.find_refilled_range(&range);
         Self {
             open,
+            copied_write: Mutex::new(Some(open.file.begin_copied_write(range.clone()))),
             zeroable_range: find_zeroable_range(&open.cache, &range),
             range,
             thread,
@@ -74,6 +77,9 @@ impl<'a> CachedWrite<'a> {
 
     /// Records those bytes as the base of their pages, once they are buffered.
     pub fn record_bases(&self, data: &[u8], is_append: bool) {
+        if let Some(write) = self.copied_write.lock().take() {
+            write.discard_deferred_stores();
+        }
         let Range { start, end } = self.range;
         let refilled_range = self.refilled_range.lock().clone().unwrap_or(end..end);
         for range in [start..refilled_range.start, refilled_range.end..end] {
@@ -122,6 +128,7 @@ impl<'a> CachedWrite<'a> {
     ///
     /// Returns their number.
     pub async fn keep_dirty_prefix(&self, id: RequestId, data: &[u8]) -> RequestResult<u32> {
+        self.copied_write.lock().take();
         let file = &self.open.file;
         self.collect_stores(self.range.clone()).await;
         let requests = &self.open.cache.racing_requests;
@@ -152,6 +159,7 @@ impl<'a> CachedWrite<'a> {
 
     /// Call it if the write has failed, whose bytes newer kernels leave in their pages.
     pub async fn undo_copy(&self) {
+        self.copied_write.lock().take();
         self.drop_unlocked_pages(self.range.clone()).await;
     }
 

@@ -727,12 +727,14 @@ impl Filesystem for FuseFilesystem {
             (open.cache).record_write_back(get_original_id(request), range.clone());
             let (write_back, data) = (
                 open.file.begin_change(ChangeKind::WriteBack, range.clone()),
-                writer.stalled_writes.hold_data(data),
+                writer.stalled_writes.hold_pages(data),
             );
             return dispatch!(
                 (self, request, Commit, node, reply),
                 call,
                 |services| {
+                    // A write-back that a drain holds back is resent, so it has no record before this point.
+                    let _record = open.file.record_write_back(range.clone());
                     let _locks = services.create_fence(None).require_locks(&open).await;
                     (services.writer)
                         .write_back_pages(&open, write_back, range, data)

@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 use fuser::INodeNo;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use shinglefs_client::{InheritedRecords, RecordKind, RecordValue};
+pub use shinglefs_client::DroppedPages;
+use shinglefs_client::InheritedRecords;
 use shinglefs_protocol::InodeId;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -34,14 +34,6 @@ use crate::mount::services::Services;
 const MAX_DURATION: Duration = Duration::from_secs(10);
 /// A thread that has locked a page queues its request during fewer polls.
 const BLOCKED_POLL_COUNT: u32 = 20;
-
-/// Its counters are the range of a write-back that has been acknowledged and discarded.
-#[derive(Serialize, Deserialize)]
-pub struct DroppedPages(pub InodeId);
-
-impl RecordValue for DroppedPages {
-    const KIND: RecordKind = RecordKind::DroppedPages;
-}
 
 #[derive(Default)]
 struct Progress {

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K614
 """On a healthy cluster, a mount whose $TMPDIR is full drops stores to a range that `fallocate` has
 reserved. Repeating msync does not commit them.

@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K612
 """Concurrent changes give each byte from one of them, and a mount in contact loses no write.
 

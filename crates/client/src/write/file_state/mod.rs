@@ -10,13 +10,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shinglefs_protocol::file::{FileUpdate, Timestamp};
+use rangemap::RangeSet;
+use shinglefs_protocol::file::{FileUpdate, Precondition, Timestamp};
 use shinglefs_protocol::segment::{Extent, Lifetime, SegmentLease};
 use shinglefs_protocol::{Error, InodeId, SegmentId, SessionId};
 use shinglefs_segment::WrittenPiece;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
+use super::copied_writes::CopiedWrites;
 use super::dropped_writes::DroppedWrites;
 use super::leases::FileLeases;
 use super::local_versions::LocalVersions;
@@ -64,10 +66,13 @@ pub(super) struct FileState {
     pub(super) removal_version: u64,
     pub(super) dropped_writes: DroppedWrites,
     pub(super) refused_stores: RefusedStores,
+    pub(super) copied_writes: CopiedWrites,
     pub(super) record: WriteRecord,
     charges: charges::Charges,
     /// The sequence number of the first chunk after the latest drop.
     rewrite_sequence: u64,
+    /// The ranges of all drops. The kernel's pages and their bases may keep those bytes for any time.
+    divergent_ranges: RangeSet<u64>,
     /// Notified after each commit or failure.
     pub(super) progressed: Arc<Notify>,
     chunks: VecDeque<Chunk>,
@@ -105,7 +110,7 @@ impl FileState {
         &mut self,
         position: WritePosition,
         data: &[u8],
-        stores: Option<Stores>,
+        mut stores: Option<Stores>,
         time: Timestamp,
         mut permit: OwnedSemaphorePermit,
         chunk_bytes: usize,
@@ -123,12 +128,13 @@ impl FileState {
         }
         let end_offset = self.end_offset;
         self.record_write(position, data.len(), time);
-        if stores.is_some() {
+        if let Some(stores) = &mut stores {
+            self.force_merge_after_drop(stores);
             self.merge.has_had_stores = true;
             // A page does not extend a file that has been truncated.
             self.end_offset = end_offset;
         }
-        let get_version = |stores: &Stores| stores.data_version;
+        let get_version = |stores: &Stores| (stores.data_version, stores.preconditions.is_some());
         match &mut self.tail {
             Some(tail)
                 if advance_position(tail.position, tail.data.len()) == position
@@ -156,6 +162,14 @@ impl FileState {
                     is_time_explicit: false,
                 });
             }
+        }
+    }
+
+    /// A commit of whole pages would include their dropped bytes, whereas a merge commits only the bytes that
+    /// differ from the bases. So such `stores` get a precondition that no file meets.
+    fn force_merge_after_drop(&self, stores: &mut Stores) {
+        if (stores.parts.iter()).any(|part| self.divergent_ranges.overlaps(&part.range)) {
+            stores.preconditions = Some(vec![Precondition::DataVersion(u64::MAX)]);
         }
     }
 
@@ -537,6 +551,7 @@ impl FileState {
         self.rewrite_sequence = self.first_sequence + self.chunks.len() as u64;
         let data_version = self.local_versions.advance_version(self.known_version);
         self.record_dependent_drop();
+        (self.divergent_ranges).extend(ranges.iter().filter(|range| !range.is_empty()).cloned());
         self.dropped_writes.add_ranges(ranges, error, data_version);
     }
 }

@@ -15,6 +15,7 @@ use shinglefs_protocol::segment::Extent;
 
 use super::{Chunk, FileState};
 use crate::mmap::{PAGE_BYTES, PageCopy};
+use crate::write::copied_writes::take_range;
 use crate::write::refused_stores::is_refusal;
 
 /// Bounds the bytes that one conflict makes a mount read.
@@ -73,11 +74,11 @@ impl PagePart {
 
 #[derive(Clone)]
 pub(crate) struct Stores {
-    /// Only these are committed. Until a merge, they cover the chunk.
+    /// Only these are committed. Until a merge or a copied write, they cover the chunk.
     pub parts: Vec<PagePart>,
     /// The pages include all changes up to this version.
     pub data_version: u64,
-    /// Set by a merge.
+    /// Set by a merge, or to force one.
     pub preconditions: Option<Vec<Precondition>>,
     /// Those of the `parts` before any merge.
     pub stored_ranges: Vec<Range<u64>>,
@@ -163,14 +164,43 @@ impl FileState {
         self.merge.has_had_stores && self.list_ranges().any(|(_, stores)| stores.is_some())
     }
 
-    /// Returns the buffered and refused parts that may overlap `range`, oldest first.
+    /// Returns the buffered, refused and deferred parts that may overlap `range`, oldest first.
     pub(crate) fn list_uncommitted_parts(&self, range: &Range<u64>) -> Vec<PagePart> {
         (self.list_ranges())
             .filter(|(other, _)| other.start < range.end && range.start < other.end)
             .filter_map(|(_, stores)| stores)
             .flat_map(|stores| stores.parts.iter().cloned())
-            .chain(self.refused_stores.list_parts(range))
+            .chain(self.list_unbuffered_parts(range))
             .collect()
+    }
+
+    /// Returns the refused and then the deferred ones of them.
+    pub(crate) fn list_unbuffered_parts(&self, range: &Range<u64>) -> Vec<PagePart> {
+        let mut parts = self.refused_stores.list_parts(range);
+        parts.extend(self.copied_writes.list_parts(range));
+        parts
+    }
+
+    /// Removes `range` from the stores that are not being committed. Returns what no later write replaces of those
+    /// parts, oldest first.
+    pub(crate) fn take_unsent_parts(&mut self, range: &Range<u64>) -> Vec<PagePart> {
+        let mut parts = Vec::new();
+        if !self.merge.has_had_stores {
+            return parts;
+        }
+        let chunks = (self.chunks.range_mut(self.committing_count..))
+            .map(|chunk| (chunk.get_range(), &mut chunk.stores));
+        let tail = (self.tail.iter_mut()).map(|tail| (tail.get_range(), &mut tail.stores));
+        for (other, stores) in chunks
+            .chain(tail)
+            .filter(|(other, _)| other.start < range.end && range.start < other.end)
+        {
+            match stores {
+                Some(stores) => parts.extend(take_range(&mut stores.parts, range)),
+                None => drop(take_range(&mut parts, &other)),
+            }
+        }
+        parts
     }
 
     /// Keeps the stores of the chunks that have failed with `error`. Returns the ranges of the dropped stores.

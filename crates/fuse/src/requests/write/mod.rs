@@ -568,22 +568,18 @@ impl FileWriter {
 
     /// Buffers mapped pages. The request has no caller, and no effect on the kernel's size.
     pub async fn write_back_pages(
-        &self, open: &OpenFile, write_back: RangeChange, range: Range<u64>,
-        data: RequestResult<StalledData>,
+        &self, open: &OpenFile, write_back: RangeChange, range: Range<u64>, data: StalledData,
     ) -> RequestResult<()> {
         let _request = open
             .cache
             .racing_requests
             .locked_ranges
             .add_request(range.clone());
-        let load_pages = async {
-            let stalled = data?;
-            RequestResult::Ok((stalled.load_data(LoadPurpose::Inspection).await?, stalled))
-        };
-        let ((pages, _permit), _stalled) = load_pages.await.inspect_err(|error| {
-            let reason = format!("cannot hold the mapped pages {range:?}: {error:?}");
-            (open.file).record_dropped_range(range.clone(), Error::Unavailable { reason });
-        })?;
+        let (pages, _permit) =
+            (data.load_data(LoadPurpose::Inspection).await).inspect_err(|error| {
+                let reason = format!("cannot load the mapped pages {range:?}: {error:?}");
+                (open.file).record_dropped_range(range.clone(), Error::Unavailable { reason });
+            })?;
         open.file
             .write_pages(&write_back, range.start, &pages)
             .await;

@@ -30,7 +30,7 @@ pub struct StalledWrites {
 pub enum StalledData {
     Copied {
         data: Bytes,
-        _permit: OwnedSemaphorePermit,
+        _permit: Option<OwnedSemaphorePermit>,
     },
     Spilled {
         file: Arc<SpillFile>,
@@ -63,13 +63,36 @@ impl StalledWrites {
 
     /// Fails with `ENOMEM` if `data` fits neither in memory nor in a temporary file.
     pub fn hold_data(&self, data: &[u8]) -> RequestResult<StalledData> {
-        match self.copy_budget.clone().try_acquire_many_owned(data.len() as u32) {
-            Ok(_permit) => Ok(StalledData::Copied { data: Bytes::copy_from_slice(data), _permit }),
-            Err(_) => self.spill_data(data).map_err(|error| {
-                let directory = self.spill_directory.display();
-                tracing::error!(%error, "a stalled write failed with ENOMEM: cannot write to {directory}");
-                Errno::ENOMEM.into()
+        self.hold_within_limit(data).map_err(|error| {
+            let directory = self.spill_directory.display();
+            tracing::error!(%error, "a stalled write failed with ENOMEM: cannot write to {directory}");
+            Errno::ENOMEM.into()
+        })
+    }
+
+    /// Keeps `pages` in memory in that case, because the kernel takes the pages of a failed write-back for
+    /// clean. Its limit of dirty pages includes those under write-back, and so bounds that memory.
+    pub fn hold_pages(&self, pages: &[u8]) -> StalledData {
+        self.hold_within_limit(pages).unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot spill a stalled write-back");
+            StalledData::Copied {
+                data: Bytes::copy_from_slice(pages),
+                _permit: None,
+            }
+        })
+    }
+
+    fn hold_within_limit(&self, data: &[u8]) -> io::Result<StalledData> {
+        match self
+            .copy_budget
+            .clone()
+            .try_acquire_many_owned(data.len() as u32)
+        {
+            Ok(permit) => Ok(StalledData::Copied {
+                data: Bytes::copy_from_slice(data),
+                _permit: Some(permit),
             }),
+            Err(_) => self.spill_data(data),
         }
     }
 
@@ -145,6 +168,15 @@ mod tests {
             );
         }
         assert!(writes.spill_file.lock().0.upgrade().is_none());
+    }
+
+    #[tokio::test]
+    async fn pages_stay_in_memory_if_they_cannot_be_spilled() {
+        let pages = StalledWrites::new(0, "/dev/null".into()).hold_pages(b"x");
+        assert_eq!(
+            pages.load_data(LoadPurpose::Inspection).await.unwrap().0,
+            "x"
+        );
     }
 
     #[test]

@@ -31,7 +31,7 @@ pub use activity::{ActivityRecorder, CompletedFlush};
 pub use copies::CopyMode;
 pub use file::File;
 pub use locks::{ExclusiveLock, LockRequest, LockSet};
-pub use mmap::{ChangeKind, DroppedPages, PAGE_BYTES, RangeChange, RecordSeal, SpillFile};
+pub use mmap::{ChangeKind, CopiedWrite, PAGE_BYTES, RangeChange, RecordSeal, SpillFile};
 pub use namespace::NewInode;
 pub use namespace::directory::Directory;
 pub use open_inodes::Access;
@@ -40,9 +40,9 @@ pub use shinglefs_session::OpenHandle;
 pub use space::SpaceStatistics;
 pub use takeover::description::FileDescription;
 pub use takeover::records::{InheritedRecords, Record, RecordKind, RecordStore, RecordValue};
+pub use write::records::DroppedPages;
 pub use write::{
-    CopiedWrite, ErrorReport, LockRequirement, PageInvalidator, RangeLease, RecordLease,
-    WritePosition,
+    ErrorReport, LockRequirement, PageInvalidator, RangeLease, RecordLease, WritePosition,
 };
 
 use mmap::PageStore;

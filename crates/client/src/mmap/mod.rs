@@ -6,6 +6,7 @@
 mod bases;
 mod changes;
 mod conflicts;
+mod copied_write;
 mod copies;
 mod eviction;
 mod merge;
@@ -19,30 +20,23 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{FileError, InodeId, Result};
 
 pub use changes::{ChangeKind, RangeChange};
 pub(crate) use conflicts::overlay_stores;
+pub use copied_write::CopiedWrite;
 pub(crate) use copies::{PageCopy, PageStore};
 pub use merge::PAGE_BYTES;
 pub use spill::{RecordSeal, SpillFile};
 
 use crate::open_inodes::OpenInode;
+use crate::write::records::DroppedPages;
 use crate::write::{PagePart, Stores};
-use crate::{Client, File, Record, RecordKind, RecordValue, WritePosition};
+use crate::{Client, File, Record, WritePosition};
 use merge::Page;
 
 /// A merge reads and rewrites a whole chunk.
 const MAX_CHUNK_BYTES: usize = 64 << 10;
-
-/// Its counters are the range of a write-back that the kernel does not repeat, and that no buffer has.
-#[derive(Serialize, Deserialize)]
-pub struct DroppedPages(pub InodeId);
-
-impl RecordValue for DroppedPages {
-    const KIND: RecordKind = RecordKind::DroppedPages;
-}
 
 /// Splits `length_bytes` at `offset` into the offset of each page, and the indexes in the page and in the bytes.
 fn split_into_pages(

@@ -10,15 +10,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
+use shinglefs_protocol::Error;
 use shinglefs_protocol::range_lease::intersect_ranges;
-use shinglefs_protocol::{Error, InodeId};
 
 use super::file_state::FileState;
-use super::shard_buffer::ShardBuffer;
+use super::records::DroppedPages;
 use super::{FileBuffer, LockRequirement, PagePart, Registration};
-use crate::{DroppedPages, File, Record};
+use crate::Record;
 
 /// Those of one file, by the order of their arrival.
 #[derive(Default)]
@@ -39,13 +38,6 @@ struct Deferral {
     locks: Vec<LockRequirement>,
     /// Present if there are `parts`.
     record: Record,
-}
-
-/// A cached write that is not yet buffered. Drop it if it fails.
-pub struct CopiedWrite {
-    shard: Arc<ShardBuffer>,
-    inode: InodeId,
-    id: u64,
 }
 
 impl CopiedWrites {
@@ -112,36 +104,10 @@ impl FileState {
     }
 }
 
-impl CopiedWrite {
-    /// Call it once the write is buffered, and before it is visible to later write-backs.
-    pub fn discard_deferred_stores(self) {
-        (self.shard).change_file(self.inode, |file| file.end_copied_write(self.id));
-    }
-}
-
-impl Drop for CopiedWrite {
-    fn drop(&mut self) {
-        self.shard.change_file(self.inode, |file| {
-            let mut write = file.end_copied_write(self.id)?;
-            write
-                .parts
-                .retain(|part| part.find_stored_range().is_some());
-            if !write.parts.is_empty() {
-                let reason = "a write to mapped pages has failed during their write-back".into();
-                (file.record).create_record(&self.shard.context.records, self.inode);
-                file.refuse_parts(&write.parts, Error::Unavailable { reason });
-            }
-            // Its record must last until that of the file has been updated.
-            Some(write)
-        });
-    }
-}
-
-impl File {
-    /// Call it when the request for a cached write of `range` arrives.
-    pub fn begin_copied_write(&self, range: Range<u64>) -> CopiedWrite {
-        let registration = &*self.buffer.0;
-        let id = self.buffer.access_file(|file| {
+impl FileBuffer {
+    /// Returns the write's id, for one of the next two methods.
+    pub(crate) fn add_copied_write(&self, range: Range<u64>) -> u64 {
+        self.access_file(|file| {
             let (parts, table) = (file.take_unsent_parts(&range), &mut file.copied_writes);
             let id = table.next_id;
             table.next_id += 1;
@@ -152,18 +118,34 @@ impl File {
                     ..Deferral::default()
                 },
             );
-            file.defer_parts(registration, id, parts, true);
+            file.defer_parts(&self.0, id, parts, true);
             id
-        });
-        CopiedWrite {
-            shard: registration.shard.clone(),
-            inode: registration.inode,
-            id,
-        }
+        })
     }
-}
 
-impl FileBuffer {
+    pub(crate) fn discard_deferred_parts(&self, id: u64) {
+        (self.0.shard).change_file(self.0.inode, |file| file.end_copied_write(id));
+    }
+
+    /// Returns whether the write `id` had any with stores.
+    pub(crate) fn refuse_deferred_parts(&self, id: u64) -> bool {
+        let Registration { shard, inode, .. } = &*self.0;
+        // The result has a record, which must last until that of the file has been updated.
+        let refusal = shard.change_file(*inode, |file| {
+            let mut write = file.end_copied_write(id)?;
+            write
+                .parts
+                .retain(|part| part.find_stored_range().is_some());
+            (!write.parts.is_empty()).then(|| {
+                let reason = "a write to mapped pages has failed during their write-back".into();
+                (file.record).create_record(&shard.context.records, *inode);
+                file.refuse_parts(&write.parts, Error::Unavailable { reason });
+                write
+            })
+        });
+        refusal.flatten().is_some()
+    }
+
     /// Moves what the copied writes overlap of `parts` to them. Those of a failed commit `are_oldest`, and so
     /// also precede each buffered write.
     pub(crate) fn defer_copied_parts(&self, parts: &mut Vec<PagePart>, are_oldest: bool) {

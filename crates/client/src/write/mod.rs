@@ -36,7 +36,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::RecordStore;
-pub use copied_writes::CopiedWrite;
 pub(crate) use dropped_writes::DroppedWrites;
 pub use dropped_writes::ErrorReport;
 use file_state::FileState;

@@ -66,6 +66,14 @@ impl RecordValue for RecordedWrites {
     const KIND: RecordKind = RecordKind::UncommittedWrites;
 }
 
+/// Its counters are the range of a write-back that the kernel does not repeat, and that no buffer has.
+#[derive(Serialize, Deserialize)]
+pub struct DroppedPages(pub InodeId);
+
+impl RecordValue for DroppedPages {
+    const KIND: RecordKind = RecordKind::DroppedPages;
+}
+
 #[derive(Default)]
 pub(super) struct WriteRecord {
     record: Record,

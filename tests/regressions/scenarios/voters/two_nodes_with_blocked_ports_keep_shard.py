@@ -1,4 +1,3 @@
-# Possible violation: .
 # Bug: K681
 """Two nodes accept connections only from each other, as behind a rack's firewall rule.
 

@@ -27,6 +27,16 @@ A node asks five peers, spread over the racks, and is unreachable if at least tw
 A node keeps three connections for callbacks instead of one. With two failed nodes among five, it asks all peers each second. A fault is noticed up to 2 s later if neighbors share it.
 A node still counts as reachable if most of its sample is behind the same fault.
 
+## A slow failover that this revealed
+
+The further calls changed each seed's timing, and `failover_takes_less_than_700_ms` measured 714 ms for an inbound partition beside a dead voter.
+The new leader waited 50 ms for a fourth voter before it requested commit marks, although two voters had not even answered its pre-vote. It now requests them at once in that case.
+
+| Slowest of 8 seeds | Before | After |
+|---|---|---|
+| Kill | 609 ms | 567 ms |
+| Inbound partition | 714 ms | 652 ms |
+
 ## Tests
 
 `voters/two_nodes_with_blocked_ports_keep_shard`.

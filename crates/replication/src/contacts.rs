@@ -5,7 +5,7 @@
 //! that its sender has since lost cannot complete a quorum later. The lost-state rule relies on it.
 //! A suspend of the host counts as a timeout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shinglefs_environment::Environment;
@@ -32,6 +32,8 @@ pub(crate) struct Contacts {
     responses: BTreeMap<ReplicaId, (Instant, bool)>,
     /// Since when each peer has reported in `term` that its drive is too full to follow the log.
     full_times: BTreeMap<ReplicaId, Instant>,
+    /// The peers that have answered nothing since this replica asked for their pre-vote.
+    pub silent_peers: BTreeSet<ReplicaId>,
     /// From the last reply of each peer in `term`.
     pub reports: BTreeMap<ReplicaId, PeerReport>,
     /// The [`crate::Member::max_pinned_id`] that each peer has reported in `term`.
@@ -78,6 +80,7 @@ impl Contacts {
             resume_time: None,
             responses: BTreeMap::new(),
             full_times: BTreeMap::new(),
+            silent_peers: BTreeSet::new(),
             reports: BTreeMap::new(),
             pinned_ids: BTreeMap::new(),
             round_trips: RoundTrips::default(),
@@ -121,6 +124,7 @@ impl Contacts {
 
     pub fn record_response(&mut self, peer: ReplicaId, has_replica: bool) {
         self.responses.insert(peer, (Instant::now(), has_replica));
+        self.silent_peers.remove(&peer);
     }
 
     /// Whether the replica `peer` has responded within `timeout`, even if its drive is full.

@@ -293,6 +293,7 @@ impl RaftNetworkV2<RaftTypes> for PeerConnection {
         _: RPCOption,
     ) -> RaftResult<VoteResponse<RaftTypes>> {
         let timeout = self.replica.context.config.get_response_timeout();
+        (self.replica.contacts.lock().silent_peers).insert(self.target.replica);
         self.call(
             RequestVote {
                 request,

@@ -87,6 +87,10 @@ impl Replica {
                         matched,
                         committed,
                     };
+                    confirmer.is_majority_bare = replication.voter_sets.iter().any(|voters| {
+                        let silent_peers = &self.contacts.lock().silent_peers;
+                        voters.difference(silent_peers).count() <= voters.len() / 2 + 1
+                    });
                     let marks = confirmer.advance_state(&replication, Instant::now(), |failed| {
                         let members = membership.nodes().map(|(_, member)| member.node);
                         Delegates::choose_nodes(&self.context.candidates.lock(), members, failed)

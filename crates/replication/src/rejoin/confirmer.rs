@@ -65,6 +65,8 @@ pub(super) struct Confirmer {
     pub released: Option<LogId>,
     /// When [`Self::advance_state`] is due without further input.
     pub wake_time: Option<Instant>,
+    /// Whether the voters beyond a majority have not answered since before the election.
+    pub is_majority_bare: bool,
     /// The last entry that each voter has marked.
     marked: Progress,
     last_requested_mark: Option<LogId>,
@@ -162,8 +164,8 @@ impl Confirmer {
         let (_, wait_start) = *self.awaited_commit.get_or_insert((committed, now));
         let delay = match &self.delegation {
             Some(delegation) => MARK_DELAY * u32::from(!delegation.informed_voters.is_empty()),
-            // No voter is awaited while the last confirmation has needed marks.
-            None if confirmed > replicated => Duration::ZERO,
+            // No voter is awaited while the last confirmation has needed marks, or if none is expected.
+            None if confirmed > replicated || self.is_majority_bare => Duration::ZERO,
             None if self.excess_wait.is_zero()
                 || choose_delegates(&self.failed_nodes).is_empty() =>
             {

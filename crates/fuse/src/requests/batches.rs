@@ -76,7 +76,9 @@ impl Batches<'_> {
             .ok()
             .and_then(|text| text.parse().ok());
         let authority = BatchAuthority::inspect_caller(self.0, requester).await?;
-        let descriptor = (authority.find_descriptor(node).await?).ok_or(Errno::EOPNOTSUPP)?;
+        // Landlock does not check the open of an `O_PATH` descriptor.
+        let descriptor = authority.find_descriptor(node).await?;
+        let descriptor = (descriptor.filter(|_| !authority.may_be_sandboxed)).ok_or(Errno::EOPNOTSUPP)?;
         let access = Access::READ_OK | Access::EXEC_OK;
         (self
             .0

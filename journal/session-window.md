@@ -34,7 +34,7 @@ It needs protocol version 10. Under version 9 the shard cannot accept a sequence
 | Mutation for an intent or a participant | The same, a name's mutex and its own intents | Other leaders | No: a conflict aborts. A shard without a leader stopped the window too, and no longer does |
 | Creation for the confirmation of a quota | A slot, a pending handle, the directory's lock | The report of closed files | Was K663 |
 | Write for the confirmation of a quota | Its range lease, its handle | The answer to `CheckHandle` | Was K664 |
-| Write for a range lease | The inode's lock, locked pages | The holder's commit and invalidation | No: a recall takes no inode lock and skips those pages. Removals behind it were K695 |
+| Write for a range lease | The inode's lock, locked pages | The holder's commit and invalidation | No: a recall takes no inode lock and skips those pages. Removals behind it are K695 |
 | Append for its caller's memory | The inode's lock, permits for the record | A fill, which needs a lease | Was K687, when it also held its lease |
 | Later part of a record for a lease | The `Record` lease | Other mounts' releases | No: its requests overtake those that wait |
 | Two truncations for each other's pages | The inode's lock, which suspends write-back | The other's write-back | **Yes, in the kernel.** After 1 s, `yield_to_truncations` gives up pages whose stores the truncation removes anyway |

@@ -12,19 +12,14 @@ While a write waited for a dead mount, `rename` over its file, `unlink` and crea
 
 The kernel holds the inode's lock during the write. A removal takes that lock while it holds the directory's.
 
-## Fix
+## A failed attempt
 
-The write cannot give up the lock: FUSE has no reply that restarts a call, and a write without its lease would break I4. But an alias is another kernel inode. If a write, truncation, `utimensat`,
-`fallocate` or clone has been in progress for 100 ms, the lookup of a `rename` or `unlink` returns an alias. An unknown caller gets one if the directory is locked.
+The write cannot give up the lock: FUSE has no reply that restarts a call, and a write without its lease would break I4. But an alias is another kernel inode. In c6c3b343, the lookup of a `rename` or `unlink` returned an alias once a change of its file had been in progress for 100 ms. Removals then took up to 200 ms instead of 30 s, also for unknown callers.
 
-## Cost
+An independent test showed that this opens a hole. A lookup that returns another inode invalidates the dentry, which detaches every mount over it, before the kernel checks the caller's permission. So any user's refused `unlink` uncovered a file below a bind mount. The fix was undone, and the bug is open.
 
-Such a removal takes up to 200 ms longer. After a move, `/proc/PID/fd` shows the file's earlier descriptors as deleted.
-
-## What remains
-
-A change that begins between the removal's lookup and its lock still delays it. For an unknown caller, so does one that began in the last 100 ms.
+Not tried: an alias only for a known caller that may remove the name, and in whose namespace no mount covers it.
 
 ## Tests
 
-`names/replacement_waits_for_dead_mount` and `names/removal_passes_blocked_change`.
+`names/replacement_waits_for_dead_mount` is marked. `names/refused_unlink_keeps_mount_over_file` fails with the attempt.

@@ -208,6 +208,15 @@ impl Client {
 
     /// Commits the buffered writes of all files. Also fails for a dropped write that no call has reported.
     pub async fn flush_all(&self) -> Result<()> {
+        self.flush_files(true).await
+    }
+
+    /// Does the same for a caller that may ignore the result, so each error stays due to its writer.
+    pub async fn sync_all(&self) -> Result<()> {
+        self.flush_files(false).await
+    }
+
+    async fn flush_files(&self, is_report: bool) -> Result<()> {
         let (inodes, pipeline) = (self.list_writable_inodes(), &self.state.pipeline);
         let flushes = inodes
             .iter()
@@ -217,8 +226,9 @@ impl Client {
             if pipeline.access_dropped_writes(inode, |record| record.is_reported()) == Some(false) {
                 results.push(pipeline.refresh_dropped_writes(inode).await);
                 results.extend(
-                    pipeline.access_dropped_writes(inode, |record| {
-                        record.report_once(ErrorReport::Close)
+                    pipeline.access_dropped_writes(inode, |record| match is_report {
+                        true => record.report_once(ErrorReport::Close),
+                        false => record.check_file(),
                     }),
                 );
             }

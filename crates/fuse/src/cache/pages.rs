@@ -25,7 +25,6 @@ use crate::cache::write_leases::Openers;
 use crate::context::callers::Caller;
 use crate::convert::RequestResult;
 use crate::kernel::notify::{Kernel, run_kernel_call};
-use crate::requests::pending::PendingRequests;
 
 pub use shinglefs_protocol::range_lease::WHOLE_FILE;
 
@@ -46,8 +45,6 @@ pub struct PageCache {
     pub openers: Openers,
     pub lock_handoffs: LockHandoffs,
     pub open_record: OpenRecord,
-    /// The start of each change that may wait with the inode's lock; see `blocked_files`.
-    pub locked_changes: PendingRequests<std::time::Instant>,
     /// Whether a truncation or `fallocate` has had an unknown outcome, for which the kernel drops no pages.
     has_abandoned_change: AtomicBool,
     /// An open or a lock must not return while another still drops the outdated pages.
@@ -101,7 +98,6 @@ impl PageCache {
             openers: Openers::default(),
             lock_handoffs: LockHandoffs::default(),
             open_record: OpenRecord::default(),
-            locked_changes: PendingRequests::default(),
             has_abandoned_change: AtomicBool::new(false),
             revalidation_lock: Default::default(),
         }

@@ -82,14 +82,6 @@ impl SystemCall {
         self.number == libc::SYS_renameat2
     }
 
-    pub fn is_unlink(&self) -> bool {
-        #[cfg(target_arch = "x86_64")]
-        if self.number == libc::SYS_unlink {
-            return true;
-        }
-        self.number == libc::SYS_unlinkat
-    }
-
     /// Whether it only reads attributes or data, and so holds no inode's lock during a `GETATTR`.
     pub fn is_query(&self) -> bool {
         use libc::{SYS_fstat, SYS_newfstatat, SYS_statx};

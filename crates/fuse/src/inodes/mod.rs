@@ -1,7 +1,6 @@
 //! The inodes and directory entries that the kernel holds.
 
 pub(crate) mod aliases;
-pub(crate) mod blocked_files;
 pub(crate) mod limit;
 pub(crate) mod link_counts;
 pub(crate) mod moved_directories;

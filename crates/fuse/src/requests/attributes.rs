@@ -115,7 +115,6 @@ impl InodeAttributes {
             ..SetAttributes::default()
         };
         let cache = self.nodes.find_cache(inode);
-        let _change = cache.as_ref().map(|cache| cache.begin_locked_change());
         // A later write-back of mapped pages would replace the modification time. The kernel
         // suspends write-back during a change of size, so waiting for it then would deadlock.
         if values.mtime.is_some()

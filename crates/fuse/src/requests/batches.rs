@@ -78,7 +78,8 @@ impl Batches<'_> {
         let authority = BatchAuthority::inspect_caller(self.0, requester).await?;
         // Landlock does not check the open of an `O_PATH` descriptor.
         let descriptor = authority.find_descriptor(node).await?;
-        let descriptor = (descriptor.filter(|_| !authority.may_be_sandboxed)).ok_or(Errno::EOPNOTSUPP)?;
+        let descriptor =
+            (descriptor.filter(|_| !authority.may_be_sandboxed)).ok_or(Errno::EOPNOTSUPP)?;
         let access = Access::READ_OK | Access::EXEC_OK;
         (self
             .0

@@ -16,7 +16,6 @@ use crate::context::RequestContext;
 use crate::convert::{RequestResult, to_entry_error};
 use crate::expiring_map::ExpiringMap;
 use crate::inodes::aliases::Location;
-use crate::inodes::blocked_files::is_removal_blocked;
 use crate::inodes::link_counts::LinkCounts;
 use crate::inodes::moved_directories::MovedDirectories;
 use crate::inodes::recent_lookups::{RecentLookups, RenameDetector, UNKNOWN_THREAD_ID};
@@ -96,14 +95,6 @@ impl Entries {
             .map_or(is_anonymous && inode.is_none(), |last| last.0 == location);
         self.update_former_node(&location, inode, is_repeated).await;
         let (mut attributes, handle) = found.ok_or(Error::File(FileError::NotFound))?;
-        let (calls, file) = (&self.permissions.calls, (location.0, attributes.inode));
-        if is_removal_blocked(calls, thread_id, file, is_retry).await {
-            (self.link_counts).record_name(self.nodes.hash_location(&location), &attributes);
-            return Ok((
-                (self.nodes.add_alias(&location, &attributes), attributes),
-                None,
-            ));
-        }
         self.nodes
             .prepare_report(&mut attributes, request_time, InodeLock::NotHeld)
             .await?;

@@ -917,7 +917,7 @@ impl Filesystem for FuseFilesystem {
         dispatch!(
             (self, request, Repeatable, node, reply),
             Call::start(request, Operation::Fsync),
-            |services| services.client.flush_all().await?,
+            |services| services.client.sync_all().await?,
             send_empty
         );
     }

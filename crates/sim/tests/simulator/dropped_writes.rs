@@ -103,6 +103,7 @@ fn rename_of_large_tree_fails_only_for_its_own_incomplete_file() {
         }
         assert_eq!(publish_entry(&client, outer, "other").await, Ok(()));
         assert_eq!(publish_entry(&client, outer, "directory").await, EXCEEDED);
+        assert_eq!(client.sync_all().await, EXCEEDED);
         assert_eq!(
             [client.flush_all().await, client.flush_all().await],
             [EXCEEDED, Ok(())]

@@ -1,4 +1,4 @@
-# Possible violation: .
+# Possible violation: ^weights 4:1 and threads=
 # Bug: K701
 """Two users read random blocks, with the weights 400 and 100. If the second has many threads, both
 get about the same rate. No fault is injected.

@@ -1,3 +1,4 @@
+# Expected violation: ^(rename|unlink|unrelated create) took [\d.]+ s$
 # Bug: K695
 """Renaming over a file, or unlinking it, never waits for another mount's writes.
 

@@ -353,7 +353,6 @@ impl FileWriter {
             thread,
             ..
         } = &write.request;
-        let _locked_change = open.cache.begin_locked_change();
         let thread = *thread;
         let cached_write = is_cached.then(|| CachedWrite::new(open, range.clone(), thread));
         let _request = is_cached.then(|| {
@@ -590,7 +589,6 @@ impl FileWriter {
         &self, open: &OpenFile, range: Range<u64>, flags: FallocateFlags,
         caller: Option<UnprivilegedCaller>,
     ) -> RequestResult<()> {
-        let _locked_change = open.cache.begin_locked_change();
         let is_hole_punched = flags.intersects(
             FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE,
         );

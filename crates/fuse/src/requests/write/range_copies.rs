@@ -14,6 +14,8 @@ use crate::requests::privileges::UnprivilegedCaller;
 
 /// A clone waits for its commit, so a series of shorter ranges is faster as buffered writes.
 const MIN_PARTIAL_CLONE_BYTES: u64 = 1 << 20;
+/// The reply of older kernels has 32 bits, and the next call must start at a page.
+const MAX_CLONE_BYTES: u64 = (4 << 30) - (1 << 20);
 
 impl FileWriter {
     /// Returns the number of bytes that `output` now shares with `input`.
@@ -44,6 +46,7 @@ impl FileWriter {
         }
         let source_size_bytes = self.client.get_attributes(source).await?.size_bytes;
         let length_bytes = length_bytes.min(source_size_bytes.saturating_sub(source_offset));
+        let length_bytes = length_bytes.min(MAX_CLONE_BYTES);
         let range = offset..offset + length_bytes;
         // After the reply, the kernel discards the pages that the range overlaps, with all their stores.
         let has_partial_page = !length_bytes.is_multiple_of(page_bytes)
@@ -60,7 +63,6 @@ impl FileWriter {
             .and_then(|()| input.file.check_read(&(0..u64::MAX)))
             .map_err(|_| Errno::EOPNOTSUPP)?;
 
-        let _locked_change = output.cache.begin_locked_change();
         output.cache.state.lock().record_change_request(false);
         self.clear_privileges(output, filter_caller(output, caller))
             .await?;

@@ -23,3 +23,5 @@ A thread's lock request waits for another thread's `close` of the same file.
 ## Tests
 
 `signals/lock_survives_flush_of_killed_process`.
+
+An independent test showed that the wait also applies to a live `close` of another thread: `F_SETLK` took 5.7 s beside stalled drives, instead of 3 ms. That is open (`locks/non_blocking_lock_does_not_wait_for_close`). Only an abandoned `close` can have a reused owner id.

@@ -39,3 +39,5 @@ The first is exact, and needs new lease messages.
 ## Tests
 
 `mappings/mapping_follows_extension_of_last_page` fails on 7321e86e. `mappings/mapping_misses_remote_extension` shows what remains.
+
+An independent test beside local writes found zeros for about 5 of 50 remote records, and 100 local writes with `fsync` took 12.2 s instead of 1.8 s (`mappings/mapping_follows_extension_beside_local_write`, marked).

@@ -11,3 +11,5 @@
 **Cost.** One scan of the caller's descriptors for each batch of up to 64 links.
 
 **Tests.** `permissions/batch_links_only_reachable_files.py`, `permissions/batches_allow_no_more_than_system_calls.py`.
+
+An independent test showed that an `O_PATH` descriptor, which Landlock does not check, sufficed for `list`. That attribute is now refused with `no_new_privs` too. A process with `CAP_SYS_ADMIN` needs no such flag, and still passes (`permissions/attributes_respect_landlock`, marked).

@@ -27,3 +27,5 @@ Mounts share the `Append` lease. If their appends cross the limit only together,
 ## Tests
 
 `appends/append_beyond_size_limit_keeps_earlier_append`.
+
+An independent test showed that the known sizes lack this mount's committed appends, so the bug remains after an `fsync` (`appends/append_beyond_size_limit_fails_after_fsync`, marked).

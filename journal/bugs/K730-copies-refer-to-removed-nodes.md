@@ -25,3 +25,5 @@ One more copy of all metadata for each of those commands. An export file from be
 ## Tests
 
 `recovery/recovery_after_drains_keeps_unchanged_files`.
+
+An independent test showed that `remove` then failed on a full cluster. The fix of K669 ended that (`recovery/drained_node_is_removed_from_full_cluster`).

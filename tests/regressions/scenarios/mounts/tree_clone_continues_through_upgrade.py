@@ -12,7 +12,7 @@ from harness.commands import BINARY, check_command, run_command
 from harness.files import write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
-FILE_COUNT, ROUND_COUNT = 300, 6
+FILE_COUNT, ROUND_COUNT = 300, 12
 # Upgrades without a pause leave the clone little time, so an unlimited series can take minutes.
 MAX_UPGRADES_PER_ROUND = 8
 

@@ -42,7 +42,7 @@ write-back can clean a pinned page, and `invalidate_complete_folio2` then remove
 
 Reads and writes through `O_RDWR` are copied into the page cache, and once more as the base of a merge. The first such open drops the file's cached pages.
 
-While a mount has a handle that can change cached pages, each direct read takes a blocking task and up to three reads of `/proc`. One into a shared or file-backed buffer is copied twice more.
+While a mount has a handle that can change cached pages, each direct read takes a blocking task and up to three reads of `/proc`. The median of a cached 4 KiB `O_DIRECT` read rose from 14 to 20 µs to 49 to 160 µs, in three alternating rounds of a debug build at a load average of 240. A read into a shared or file-backed buffer is copied twice more.
 
 The mount's CPU seconds, in one run each at a load average of 160, with the release 2004859 against a development build:
 

@@ -1,4 +1,4 @@
-# Possible violation: ^a rename with the empty `old` as its \w+ gave 
+# Possible violation: ^a rename with the empty `old` as its \w+ gave
 # Bug: K700
 """A relative rename succeeds after another mount has moved an ancestor of the working directory.
 

@@ -20,9 +20,6 @@ Those threads close their copy of `/dev/fuse` first, so that they cannot keep a 
 
 An open or a lock drops only the pages that the shard lists as changed by other mounts.
 
-A synchronous direct read of a known caller is also stored through that caller's present mapping before the reply, and read back (`cache/pinned_buffers.rs`). Those pages are then dirty, so an invalidation writes them
-back. Without that, another mount's writes to the other half of each page lost 39 of 200 reads. `/proc/TID/pagemap` excludes the usual private buffers. Delaying the recall instead would not cover the kernel's own invalidations, nor one between the pin and the request.
-
 ## Failed attempts
 
 Caching every reader beside any mapping with stores gave zeros and delays to the followers of unrelated logs. The name in the mount's own directory kept a deleted inode alive, and so withheld `IN_DELETE_SELF`; the last release now removes it.
@@ -35,14 +32,23 @@ The mount's `open` broke a write lease with `SIGIO`. It now looks for one in the
 Neither file shows the lease of a process outside the mount's pid namespace. `do_dentry_open` breaks a lease before it reaches the filesystem, and `sync_file_range` needs an open file.
 `syncfs` opens none, but since `SB_I_NO_DATA_INTEGRITY` it only wakes the flusher, so an unlock cannot wait for it. Dropping the pages instead would expose every unknown caller to the loss below.
 
-Any other read that bypasses the cache loses its bytes if the page must be dropped for another reason; `docs/reference/semantics.md` lists them. The kernel pins the buffer before it queues the request, a
-write-back can clean a pinned page, and `invalidate_complete_folio2` then removes it without any request. The mount cannot find the buffer of an asynchronous read, of an unknown caller, or of a thread that has not yet gone to sleep. An `O_DIRECT` read of another filesystem never reaches it.
+A read that still bypasses the cache loses its bytes if the page must be dropped for another reason; `docs/reference/semantics.md` lists them. The kernel pins the buffer before it queues the request, a
+write-back can clean a pinned page, and `invalidate_complete_folio2` then removes it without any request. So the mount can neither see nor delay that. An `O_DIRECT` read of another filesystem never reaches it.
+
+## A failed attempt
+
+Another mount's writes to the other half of each page lost 39 of 200 reads (`read_into_mapping_survives_adjacent_remote_write`, marked). In ddc78af2, the mount stored a known caller's synchronous direct read through that caller's present mapping before the reply, with `process_vm_writev`, and read it back. That passed the scenario, and raised the median of a cached 4 KiB direct read from 14 to 20 µs to 49 to 160 µs on a loaded host.
+
+An independent test found two faults, and the change was undone:
+
+- A request does not name its call. After an `io_submit` and a `pread` of the same range, the mount took the first request for the second call, and wrote into the program's memory after that had returned. That happened in 81 of 500 rounds, and crashed Python in 2 of 8 runs (`asynchronous_read_changes_only_its_buffer`).
+- Reads that share a scratch buffer never read back equal, and failed with `EIO` (`read_into_shared_scratch_buffer_succeeds`).
+
+So a mount must not write to a caller's memory. Delaying the recall was not built; it would not cover the kernel's own invalidations, nor one between the pin and the request.
 
 ## Cost
 
 Reads and writes through `O_RDWR` are copied into the page cache, and once more as the base of a merge. The first such open drops the file's cached pages.
-
-While a mount has a handle that can change cached pages, each direct read takes a blocking task and up to three reads of `/proc`. The median of a cached 4 KiB `O_DIRECT` read rose from 14 to 20 µs to 49 to 160 µs, in three alternating rounds of a debug build at a load average of 240. A read into a shared or file-backed buffer is copied twice more.
 
 The mount's CPU seconds, in one run each at a load average of 160, with the release 2004859 against a development build:
 
@@ -56,4 +62,4 @@ The second column includes the other fixes of that build.
 
 ## Tests
 
-The `K45` scenarios, of which `unlock_of_unknown_caller_keeps_write_lease` is expected to fail, `page_cache::write_back_keeps_pages_that_direct_read_fills` and `page_cache::failed_write_leaves_no_bytes_in_cache`.
+The `K45` scenarios, of which `direct_read_beside_direct_mapping` and `unlock_of_unknown_caller_breaks_lease` are expected to fail, `page_cache::write_back_keeps_pages_that_direct_read_fills` and `page_cache::failed_write_leaves_no_bytes_in_cache`.

@@ -16,6 +16,8 @@ The shard compared an overwrite with the free space, but recorded only its holes
 
 Every byte that needs space is outstanding until its commit. One counter serves space and quota, so that credit can exceed a quota. While a request is in flight, a mount therefore keeps other writes of an account with a quota from spending its length.
 
+An independent test showed that continuous overwrites then kept a write that fitted the quota waiting for as long as they ran. While a write waits for a quota, an overwrite now waits until its own mount's credit is released (`quotas/write_within_quota_finishes_beside_overwrites`).
+
 ## Cost
 
 At a quota, new bytes can wait for the commit of buffered overwrites. If the reply to such a grant is lost, or the mount is of an earlier release, a quota can be exceeded by that write.

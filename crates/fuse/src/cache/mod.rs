@@ -7,7 +7,6 @@ pub mod lock_handoff;
 pub(crate) mod loopback_file;
 pub mod open_record;
 pub(crate) mod pages;
-pub(crate) mod pinned_buffers;
 pub(crate) mod racing_requests;
 mod recall;
 pub(crate) mod size;

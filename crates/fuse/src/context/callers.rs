@@ -95,13 +95,6 @@ impl SystemCall {
     }
 }
 
-fn to_vector(&[address, iov_len]: &[usize; 2]) -> libc::iovec {
-    libc::iovec {
-        iov_base: address as *mut _,
-        iov_len,
-    }
-}
-
 impl Caller {
     pub fn from_request(request: &Request) -> Option<Self> {
         Self::from_thread_id(request.pid())
@@ -272,6 +265,10 @@ impl Caller {
     /// Returns the content of `buffers`, each an address and a length. It blocks.
     pub fn read_memory(self, buffers: &[[usize; 2]]) -> Option<Vec<u8>> {
         let mut content = vec![0_u8; buffers.iter().map(|[_, length_bytes]| length_bytes).sum()];
+        let to_vector = |&[address, iov_len]: &[usize; 2]| libc::iovec {
+            iov_base: address as *mut _,
+            iov_len,
+        };
         let local = to_vector(&[content.as_mut_ptr() as usize, content.len()]);
         let remote = Vec::from_iter(buffers.iter().map(to_vector));
         // SAFETY: the kernel writes only to `content`, and checks each remote address.
@@ -286,48 +283,6 @@ impl Caller {
             )
         };
         (length_bytes == content.len() as isize).then_some(content)
-    }
-
-    /// Returns whether it has written all of `content` to `buffers`. It blocks.
-    pub fn write_memory(self, buffers: &[[usize; 2]], content: &[u8]) -> bool {
-        let local = to_vector(&[content.as_ptr() as usize, content.len()]);
-        let remote = Vec::from_iter(buffers.iter().map(to_vector));
-        // SAFETY: the kernel only reads `content`, and checks each remote address.
-        let length_bytes = unsafe {
-            libc::process_vm_writev(
-                self.thread_id as _,
-                &local,
-                1,
-                remote.as_ptr(),
-                remote.len() as _,
-                0,
-            )
-        };
-        length_bytes == content.len() as isize
-    }
-
-    /// Whether all pages of `buffers` are known to be present, and neither a file's nor shared. It blocks.
-    pub fn has_private_pages(self, buffers: &[[usize; 2]]) -> bool {
-        const PRESENT_BIT: u64 = 1 << 63;
-        const FILE_BIT: u64 = 1 << 61;
-        let Ok(page_map) = fs::File::open(format!("/proc/{}/pagemap", self.thread_id)) else {
-            return false;
-        };
-        let page_bytes = rustix::param::page_size();
-        (buffers.iter().filter(|[_, length_bytes]| *length_bytes > 0)).all(
-            |[address, length_bytes]| {
-                let mut entries = vec![
-                    [0; size_of::<u64>()];
-                    (address % page_bytes + length_bytes).div_ceil(page_bytes)
-                ];
-                let offset = (address / page_bytes * size_of::<u64>()) as u64;
-                page_map
-                    .read_exact_at(entries.as_flattened_mut(), offset)
-                    .is_ok()
-                    && (entries.into_iter().map(u64::from_ne_bytes))
-                        .all(|entry| entry & (PRESENT_BIT | FILE_BIT) == PRESENT_BIT)
-            },
-        )
     }
 
     pub fn get_descriptor_link(self, descriptor: u32) -> PathBuf {

@@ -41,37 +41,6 @@ pub struct WriteSource {
 }
 
 impl WriteSource {
-    /// Returns the addresses and lengths of its bytes with `indexes` in the memory of `caller`. It blocks.
-    pub fn list_buffers(
-        self, caller: Caller, mut indexes: Range<usize>,
-    ) -> Option<Vec<[usize; 2]>> {
-        let Self {
-            address,
-            count,
-            is_vectored,
-        } = self;
-        let mut buffers = vec![[address, count]];
-        if is_vectored {
-            let length_bytes = count.min(libc::UIO_MAXIOV as usize) * size_of::<libc::iovec>();
-            let vectors = caller.read_memory(&[[address, length_bytes]])?;
-            let words = Vec::from_iter(
-                vectors
-                    .as_chunks()
-                    .0
-                    .iter()
-                    .copied()
-                    .map(usize::from_ne_bytes),
-            );
-            buffers = words.as_chunks().0.to_vec();
-        }
-        for [address, length_bytes] in &mut buffers {
-            let [start, end] = [indexes.start, indexes.end].map(|index| index.min(*length_bytes));
-            (*address, *length_bytes) = (address.wrapping_add(start), end - start);
-            indexes = indexes.start - start..indexes.end - end;
-        }
-        Some(buffers)
-    }
-
     /// Whether it may have more than a request of `request_bytes`, which is limited to `page_count` pages.
     fn may_exceed(self, request_bytes: usize, page_count: usize) -> bool {
         match self.is_vectored {
@@ -164,8 +133,32 @@ impl WriteCall {
     }
 
     /// Returns the addresses and lengths of the same bytes as [`Self::read_bytes`]. It blocks.
-    fn list_buffers(self, indexes: Range<usize>) -> Option<Vec<[usize; 2]>> {
-        self.source?.list_buffers(self.caller, indexes)
+    fn list_buffers(self, mut indexes: Range<usize>) -> Option<Vec<[usize; 2]>> {
+        let WriteSource {
+            address,
+            count,
+            is_vectored,
+        } = self.source?;
+        let mut buffers = vec![[address, count]];
+        if is_vectored {
+            let length_bytes = count.min(libc::UIO_MAXIOV as usize) * size_of::<libc::iovec>();
+            let vectors = self.caller.read_memory(&[[address, length_bytes]])?;
+            let words = Vec::from_iter(
+                vectors
+                    .as_chunks()
+                    .0
+                    .iter()
+                    .copied()
+                    .map(usize::from_ne_bytes),
+            );
+            buffers = words.as_chunks().0.to_vec();
+        }
+        for [address, length_bytes] in &mut buffers {
+            let [start, end] = [indexes.start, indexes.end].map(|index| index.min(*length_bytes));
+            (*address, *length_bytes) = (address.wrapping_add(start), end - start);
+            indexes = indexes.start - start..indexes.end - end;
+        }
+        Some(buffers)
     }
 }
 

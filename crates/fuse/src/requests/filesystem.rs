@@ -26,7 +26,6 @@ use shinglefs_protocol::file::{Attributes, CLUSTER_XATTR, FileLock, LINK_XATTR, 
 use shinglefs_protocol::{InodeId, codec};
 use shinglefs_rpc::{call_for_requester, run_for_requester};
 
-use crate::cache::pinned_buffers::store_read_data;
 use crate::cache::size::InodeLock;
 use crate::context::RequestContext;
 use crate::context::callers::Caller;
@@ -692,18 +691,9 @@ impl Filesystem for FuseFilesystem {
             (self, request, Repeatable, node, reply, admission),
             Call::start(request, Operation::Read),
             |services| match owner {
-                Some(_) => {
-                    let buffers = open
-                        .read_directly(range, services.kernel.features, thread)
-                        .await?;
-                    if let Some(thread) = thread
-                        .filter(|_| !buffers.is_empty() && services.lock_holders.has_mappers())
-                    {
-                        store_read_data(thread, open.cache.clone(), offset, buffers.clone())
-                            .await?;
-                    }
-                    buffers
-                }
+                Some(_) =>
+                    open.read_directly(range, services.kernel.features, thread)
+                        .await?,
                 None => open.fill_pages(range, thread).await?,
             },
             send_buffers,

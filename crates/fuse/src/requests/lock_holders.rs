@@ -355,11 +355,6 @@ impl LockHolders {
         }
     }
 
-    /// Whether any file may have a writable mapping.
-    pub fn has_mappers(&self) -> bool {
-        !self.state.lock().mappers.is_empty()
-    }
-
     pub fn remove_handle(&self, open: &OpenFile) {
         let (mut state, handle) = (self.state.lock(), open.file.id());
         state.mappers.remove(&(open.cache.inode, handle));

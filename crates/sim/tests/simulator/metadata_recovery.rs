@@ -601,6 +601,8 @@ fn moved_columns_of_drives_that_return_during_the_restore_are_found() {
     for drive in &absent_drives {
         drive.inject_fault(Fault::DeadDrive);
     }
+    // Otherwise the rebuild of the last column can precede its drive's offer.
+    cluster.options.repair_bytes_per_second = Some(100);
     destroy_metadata_drives(&mut cluster, &voters);
     let mut survey = collect_survey(&mut cluster);
     absent_drives.iter().for_each(|drive| drive.clear_faults());

@@ -1,3 +1,4 @@
+# Possible violation: \d+ of \d+ bytes are missing after fsync
 # Bug: K45
 """An O_DIRECT read fills a shared mapping while another thread maps an O_DIRECT descriptor of the
 same file, for which the kernel drops all pages.

@@ -1,3 +1,4 @@
+# Possible violation: ^\d+ bytes of the reads are missing after msync$
 # Bug: K45
 """Uncached reads fill one half of each page of a mapping, while another mount writes to the other
 half. Its recalls drop the pages that a read has pinned. The control writes to other pages.

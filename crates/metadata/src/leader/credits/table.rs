@@ -342,7 +342,14 @@ impl CreditTable {
             return Err(FileError::NoSpace);
         }
         let outstanding_bytes = self.count_outstanding_space();
+        // The credit of overwrites counts against a quota until their commit, so they must pause for a waiting write.
+        let is_delayed = quota.bytes == 0
+            && space_bytes > 0
+            && self.get_balance(session, account).get_outstanding_bytes() > 0
+            && (self.list_byte_shares(account))
+                .any(|share| share.waiting.bytes > 0 && share.is_oversubscribed());
         let is_granted = is_allotted
+            && !is_delayed
             && (self.space).can_grant(
                 space_bytes,
                 is_reservation,

@@ -25,3 +25,5 @@ Two cases of such a descriptor remain, both only read from the code: stores that
 ## Tests
 
 `locks/lost_lock_fences_stores_through_received_descriptor`.
+
+An independent test showed that one descendant which exited during its scan made every mapped file count, so an unrelated process lost stores with `EIO`. A failed scan is now repeated (`locks/lost_lock_drops_no_unrelated_store`).

@@ -75,6 +75,14 @@ impl QuotaShare {
         (self.get_need() + self.remote_need).bytes > self.limit.bytes
     }
 
+    /// Whether the requests that wait would not fit beside `added_bytes` of further credit.
+    pub fn would_delay_waiters(&self, added_bytes: u64) -> bool {
+        let may_have_waiters =
+            self.waiting.bytes > 0 || self.remote_need.bytes > self.remote_usage.bytes;
+        may_have_waiters
+            && (self.get_need() + self.remote_need).bytes + added_bytes > self.limit.bytes
+    }
+
     pub fn get_claim(&self) -> Claim {
         Claim {
             allotment: self.allotment.combine_fields(self.get_held(), u64::max),

@@ -346,8 +346,7 @@ impl CreditTable {
         let is_delayed = quota.bytes == 0
             && space_bytes > 0
             && self.get_balance(session, account).get_outstanding_bytes() > 0
-            && (self.list_byte_shares(account))
-                .any(|share| share.waiting.bytes > 0 && share.is_oversubscribed());
+            && (self.list_byte_shares(account)).any(|share| share.would_delay_waiters(space_bytes));
         let is_granted = is_allotted
             && !is_delayed
             && (self.space).can_grant(

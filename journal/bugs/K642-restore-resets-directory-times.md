@@ -25,3 +25,5 @@ Rejected: the latest time of a directory's entries, which is wrong after `utimen
 ## Tests
 
 `trash/trash_restore_resets_directory_times`.
+
+An independent test showed that a directory still gets the time of its deletion if the restore leaves out its first removed file. That is open, and has a marked scenario.

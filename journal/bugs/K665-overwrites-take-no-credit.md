@@ -18,9 +18,11 @@ Every byte that needs space is outstanding until its commit. One counter serves 
 
 An independent test showed that continuous overwrites then kept a write that fitted the quota waiting for as long as they ran. While a write waits for a quota, an overwrite now waits until its own mount's credit is released (`quotas/write_within_quota_finishes_beside_overwrites`).
 
+The same test showed that a mount of 7321e86e spent that credit on new bytes again and again: 18 and 22 MiB in a quota of 5. So under a quota, overwrites are charged only once protocol version 10 is active.
+
 ## Cost
 
-At a quota, new bytes can wait for the commit of buffered overwrites. If the reply to such a grant is lost, or the mount is of an earlier release, a quota can be exceeded by that write.
+At a quota, new bytes can wait for the commit of buffered overwrites. If the reply to such a grant is lost, a quota can be exceeded by that write.
 
 ## Tests
 

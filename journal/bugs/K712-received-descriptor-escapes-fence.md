@@ -26,4 +26,4 @@ Two cases of such a descriptor remain, both only read from the code: stores that
 
 `locks/lost_lock_fences_stores_through_received_descriptor`.
 
-An independent test showed that one descendant which exited during its scan made every mapped file count, so an unrelated process lost stores with `EIO`. A failed scan is now repeated (`locks/lost_lock_drops_no_unrelated_store`).
+An independent test showed that one descendant which exited during its scan made every mapped file count, so an unrelated process lost stores with `EIO`. Repeating the scan fixed that, but not the same loss beside a process that the mount may not trace. A failed scan now contributes no file, as in 7321e86e (`locks/lost_lock_drops_no_unrelated_store`).

@@ -25,3 +25,5 @@ Two shards can still grant the same last bytes within one report, which this spa
 ## Tests
 
 `accepted_and_reserved_bytes_commit_after_random_calls_at_a_limit`, with the seeds 124 and 414.
+
+An independent test showed that concurrent calls on four shards still reserve about three segments too many, in one round of nine: 442 of 416 MiB, where 7321e86e reserved 522. That is open.

@@ -17,9 +17,6 @@ use crate::requests::files::FileHandles;
 pub const CACHE_TTL: Duration = Duration::from_secs(10);
 /// The scan can wait for an `execve`, which can wait for the request that needs the scan.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(2);
-/// The scan of a process fails while it is in `execve` or exits.
-const MAX_SCAN_ATTEMPT_COUNT: u32 = 5;
-const SCAN_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 /// The id of a process, and then those of its ancestors.
 pub type ProcessIds = Arc<[i32]>;
@@ -296,11 +293,8 @@ impl Processes {
         Self::run_file_scan(move || {
             let mut numbers = BTreeSet::new();
             for id in list_descendants(process_ids) {
-                let mut scans = (0..MAX_SCAN_ATTEMPT_COUNT).map(|index| {
-                    std::thread::sleep(SCAN_RETRY_DELAY * index);
-                    scan_writable_files(id, device, mode)
-                });
-                numbers.extend(scans.find_map(|result| result)?);
+                // A process that exits or may not be traced must not make every user's files count.
+                numbers.extend(scan_writable_files(id, device, mode).unwrap_or_default());
             }
             Some(numbers)
         })

@@ -140,12 +140,16 @@ impl CreditService {
             .get_full_timeout()
             .max(REPORT_DELAY);
         let session = request.session;
+        let may_have_old_mounts =
+            self.context.cluster.get_map().active_protocol_version < PROTOCOL_VERSION_10;
         self.access_credits(|table, state| {
             state.sessions.get_mount_id(session)?;
             let mut append_claims = self.append_claims.lock();
             let preceding_bytes = append_claims.count_preceding_bytes(&request);
-            let requirement = compute_requirement(state, &request, preceding_bytes)?;
+            let mut requirement = compute_requirement(state, &request, preceding_bytes)?;
             let account = requirement.account;
+            requirement.is_overwrite_uncharged =
+                may_have_old_mounts && account != Account::default();
             table.merge_balances(session, &request.balances);
             // Concurrent writes of one mount share one grant of spare credit.
             let mut reported = request.balances.iter().filter(|row| row.0 == account);
@@ -178,7 +182,7 @@ impl CreditService {
             }
             Ok(Admission::Granted {
                 credit: self.describe_credit(state, account, table.get_balance(session, account)),
-                charged_bytes: requirement.space_bytes,
+                charged_bytes: requirement.get_charged_bytes(),
             })
         })
     }

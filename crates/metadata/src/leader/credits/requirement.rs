@@ -78,6 +78,7 @@ pub fn compute_requirement(
             false => length_bytes - reserved_bytes,
         },
         is_reservation: request.is_reservation,
+        is_overwrite_uncharged: false,
         growth: match length_bytes {
             0 => ExtentGrowth::None,
             1..MIN_DENSE_BYTES if is_split() => ExtentGrowth::Scattered,

@@ -51,6 +51,17 @@ pub struct Requirement {
     pub is_reservation: bool,
     pub growth: ExtentGrowth,
     pub wait_duration: Duration,
+    /// Whether the mount may be of 7321e86e, and so may spend the credit of an overwrite on new bytes.
+    pub is_overwrite_uncharged: bool,
+}
+
+impl Requirement {
+    pub fn get_charged_bytes(&self) -> u64 {
+        match self.is_overwrite_uncharged {
+            true => self.quota.bytes,
+            false => self.space_bytes,
+        }
+    }
 }
 
 /// Sums of amounts by account, and by each quota of those accounts.
@@ -310,7 +321,7 @@ impl CreditTable {
         self.add_credit(session, account, added_bytes);
     }
 
-    /// Returns whether it has granted `requirement.space_bytes`. Otherwise the request counts as waiting. A lack of
+    /// Returns whether it has granted [`Requirement::get_charged_bytes`]. Otherwise the request counts as waiting. A lack of
     /// space is final only after `space_timeout`.
     pub fn grant_credit(
         &mut self,
@@ -327,7 +338,9 @@ impl CreditTable {
             is_reservation,
             growth,
             wait_duration,
+            ..
         } = requirement;
+        let charged_bytes = requirement.get_charged_bytes();
         let is_allotted = self.is_allotted(account, quota.bytes)?;
         let has_memory = match self.memory_level {
             MemoryLevel::Available => true,
@@ -344,7 +357,7 @@ impl CreditTable {
         let outstanding_bytes = self.count_outstanding_space();
         // The credit of overwrites counts against a quota until their commit, so they must pause for a waiting write.
         let is_delayed = quota.bytes == 0
-            && space_bytes > 0
+            && charged_bytes > 0
             && self.get_balance(session, account).get_outstanding_bytes() > 0
             && (self.list_byte_shares(account)).any(|share| share.would_delay_waiters(space_bytes));
         let is_granted = is_allotted
@@ -356,7 +369,7 @@ impl CreditTable {
                 wait_duration,
             );
         match is_granted {
-            true => self.add_credit(session, account, space_bytes),
+            true => self.add_credit(session, account, charged_bytes),
             false => self.add_waiter(id, requirement, now),
         }
         Ok(is_granted)

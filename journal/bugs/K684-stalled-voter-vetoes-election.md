@@ -12,7 +12,7 @@ After a power cut, one voter had an uncommitted entry and a hung metadata drive,
 
 A restarted replica votes for no log behind the best answer, and lowered that bound only if its peer became silent.
 
-## Fix
+## A failed attempt
 
 For each 5.8 s that Raft runs without a leader, a replica counts one more of the peers with the longest logs as silent. It lowers its bound only if the poll would suffice without them, and never below any commit mark, theirs included.
 So the timeout permits nothing that stopping that node would not.
@@ -22,11 +22,10 @@ So the timeout permits nothing that stopping that node would not.
 | A node with a hung drive answers no poll | Misses broken links, and its marks and its term would be hidden too |
 | Always ignore an entry that only one voter has | Loses a change to three old drives although the fourth holder works |
 
-## Cost
+That is 10014cef. It passed the scenario and `power_cut_model`, which let the timeout expire only as one of three faults. The real timeout depends on time alone. An independent test gave three voters old drives, and made the intact holder take 16 s to load. The others elected a leader without it, and undid a rename and 3,000 files. So the change was undone, and the bug is open.
 
-Such a start takes 6 s longer. A voter that needs longer than that to load its state now counts as one failure, which matters only beside three old metadata drives.
+Not tried: a poll's reply that names the peer's committed log id, below which the bound never falls, and whether it is still loading.
 
 ## Tests
 
-`voters/power_cut_waits_for_hung_voter_with_longest_log` and `group_recovers_when_peer_with_best_log_answers_but_cannot_lead`.
-`power_cut_model` has the fault `Stalled`, checks that one fault leaves a group able to elect, and lets the timeout expire without cause as one of its three faults.
+`voters/power_cut_waits_for_hung_voter_with_longest_log` is marked. `voters/rename_survives_old_drives_beside_slow_holder` fails with the attempt.

@@ -12,9 +12,6 @@ use crate::replica::Replica;
 use crate::store::StoreError;
 use crate::types::{NULL_REPLICA, Vote};
 
-/// A peer with the longest log has this many leader silence timeouts to become the leader.
-const STALLED_ELECTION_FACTOR: u32 = 2;
-
 impl Replica {
     pub fn get_evidence(&self) -> Evidence {
         let (marks, id) = (&self.context.config.commit_marks, self.member.replica);
@@ -82,7 +79,7 @@ impl<'a> RejoinDriver<'a> {
             context, member, ..
         } = self.replica;
         let min_state = loop {
-            if let Some(min_state) = self.run_round(0).await? {
+            if let Some(min_state) = self.run_round().await? {
                 break min_state;
             }
             if self.poller.membership.voter_ids().next().is_none() {
@@ -113,19 +110,15 @@ impl<'a> RejoinDriver<'a> {
     }
 
     /// Waits until the log reaches the minimum state. Polling continues, because the peer that set the
-    /// minimum state can fail before it replicates its uncommitted entries, or answer but never lead.
+    /// minimum state can fail before it replicates its uncommitted entries.
     pub async fn wait_for_catch_up(&mut self) -> Result<(), StoreError> {
-        let (replica, start_time) = (self.replica, Instant::now());
-        let config = &replica.context.config;
-        let election_timeout = config.get_leader_silence_timeout() * STALLED_ELECTION_FACTOR;
+        let replica = self.replica;
         while !replica.permits_candidate(replica.log.get_last_log_id()?) {
-            sleep(config.get_heartbeat_interval()).await;
-            let silence = replica.contacts.lock().leader_contact_time.elapsed();
-            let stalled_peer_count =
-                (silence.min(start_time.elapsed())).div_duration_f64(election_timeout) as usize;
+            sleep(replica.context.config.get_heartbeat_interval()).await;
             if !replica.permits_candidate(replica.log.get_last_log_id()?)
-                && silence > config.get_response_timeout()
-                && let Some(min_state) = self.run_round(stalled_peer_count).await?
+                && replica.contacts.lock().leader_contact_time.elapsed()
+                    > replica.context.config.get_response_timeout()
+                && let Some(min_state) = self.run_round().await?
             {
                 *replica.min_state.lock() = Some(min_state);
             }
@@ -137,10 +130,7 @@ impl<'a> RejoinDriver<'a> {
         Ok(())
     }
 
-    async fn run_round(
-        &mut self,
-        stalled_peer_count: usize,
-    ) -> Result<Option<MinState>, StoreError> {
+    async fn run_round(&mut self) -> Result<Option<MinState>, StoreError> {
         let replica = self.replica;
         let (store, id, group) = (
             &replica.context.store,
@@ -182,7 +172,6 @@ impl<'a> RejoinDriver<'a> {
             // A replica from before a restore would pass the restored term on to its former peers.
             is_outdated: replies.is_outdated || replica.is_superseded(self.poller.get_min_term()),
             is_map_pending,
-            stalled_peer_count,
         };
         let mut silent_peers = Vec::new();
         for (peer, reply) in replies.peers {

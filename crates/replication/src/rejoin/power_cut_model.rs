@@ -22,15 +22,12 @@ const ENTRY_TERM: u64 = 2;
 const DURABILITY: &str = "the next leader has the acknowledged entry";
 const TERM_SAFETY: &str = "the next leader does not reuse the term of a silent voter's entry";
 const LIVENESS: &str = "with two faults, of which one is not an absent voter, every replica starts";
-const ELECTION: &str = "with one fault, the other nodes elect a leader";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Fault {
     /// The two restarts without a fault.
     ProcessRestart,
     Reboot,
-    /// The node answers polls, but takes no part in Raft.
-    Stalled,
     Silent,
     BlankDrive,
     OldDrive,
@@ -43,10 +40,9 @@ enum Fault {
 }
 
 impl Fault {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 9] = [
         Self::ProcessRestart,
         Self::Reboot,
-        Self::Stalled,
         Self::Silent,
         Self::BlankDrive,
         Self::OldDrive,
@@ -73,13 +69,6 @@ struct Node {
 }
 
 impl Node {
-    fn can_start(&self) -> bool {
-        !matches!(
-            self.fault,
-            Some(Fault::Stalled | Fault::Silent | Fault::BlankDrive)
-        )
-    }
-
     fn get_last_log_id(&self) -> Option<LogId> {
         let term = if self.has_entry { ENTRY_TERM } else { 1 };
         Some(create_log_id(term, term))
@@ -147,32 +136,12 @@ impl State {
         self.count_faults(|_| true) <= 2
             || match self.count_faults(Fault::erases_all_evidence) {
                 0 => true,
-                1 => self.count_faults(|fault| matches!(fault, Fault::Silent | Fault::Stalled)) > 0,
+                1 => self.count_faults(|fault| fault == Fault::Silent) > 0,
                 _ => false,
             }
     }
 
-    /// A timeout that expires although no node is stalled counts as a fault itself. Fewer
-    /// timeouts permit no further vote.
-    fn count_max_timeouts(&self) -> usize {
-        3 - self.count_faults(|fault| fault != Fault::Stalled)
-    }
-
-    /// Whether the nodes that can start elect a leader after `stalled_count` timeouts.
-    fn can_elect_leader(&self, stalled_count: usize) -> bool {
-        let indexes = (0..NODE_COUNT).filter(|&index| self.nodes[index].can_start());
-        let best_log_id = (indexes
-            .clone()
-            .map(|index| self.nodes[index].get_last_log_id()))
-        .max();
-        let voters = indexes.filter(|&index| {
-            matches!(self.run_rejoin(index, stalled_count), Decision::Start(min_state)
-                if min_state.permits_candidate(best_log_id.flatten()))
-        });
-        voters.count() >= 3
-    }
-
-    fn run_rejoin(&self, index: usize, stalled_peer_count: usize) -> Decision {
+    fn run_rejoin(&self, index: usize) -> Decision {
         let (node, config) = (self.nodes[index], ReplicationConfig::default());
         let mut rejoin = Rejoin::new(index as u64, 1, Generation::default(), &config);
         // No decision may depend on how long a voter has been silent beyond the term timeout.
@@ -196,7 +165,6 @@ impl State {
                 retired_witness_count: 0,
                 is_outdated: false,
                 is_map_pending: false,
-                stalled_peer_count,
             })
         });
         assert_eq!(decisions[1], decisions[2], "{self:?}");
@@ -220,7 +188,6 @@ enum Omission {
     Confirmation,
     CommitMarks,
     TermSkip,
-    StallTimeout,
     /// The promise covers any three faults.
     Limit,
 }
@@ -301,8 +268,9 @@ impl Model for PowerCutModel {
             }
             Action::Rejoin(index) => {
                 let node = state.nodes[index];
-                (node.can_start() && node.min_state.is_none()).then_some(())?;
-                match state.run_rejoin(index, state.count_max_timeouts()) {
+                let is_absent = matches!(node.fault, Some(Fault::Silent | Fault::BlankDrive));
+                (!is_absent && node.min_state.is_none()).then_some(())?;
+                match state.run_rejoin(index) {
                     Decision::Start(mut min_state) => {
                         if self.0 == Some(Omission::TermSkip) && min_state.term > ENTRY_TERM {
                             min_state.term = 1;
@@ -358,12 +326,6 @@ impl Model for PowerCutModel {
                     || count_faults(Fault::Silent) > 0
                         && count_faults(Fault::Silent) + count_faults(Fault::BlankDrive) == 2
             }),
-            Property::always(ELECTION, |model: &Self, state: &State| {
-                let has_stopped = |node: &Node| node.fault.is_some() && node.min_state.is_none();
-                !state.nodes.iter().all(has_stopped)
-                    || state.count_faults(|_| true) > 1
-                    || state.can_elect_leader(usize::from(model.0 != Some(Omission::StallTimeout)))
-            }),
             Property::sometimes("a leader follows two old drives", |_, state: &State| {
                 state.is_acknowledged
                     && state.leader.is_some()
@@ -394,7 +356,6 @@ fn omitting_any_part_of_the_protocol_is_unsafe() {
         (Omission::CommitMarks, DURABILITY),
         (Omission::Limit, DURABILITY),
         (Omission::TermSkip, TERM_SAFETY),
-        (Omission::StallTimeout, ELECTION),
     ] {
         check_model(Some(omission)).assert_any_discovery(property);
     }

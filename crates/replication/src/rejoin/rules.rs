@@ -80,7 +80,6 @@ fn convert_log_id(log_id: Option<LogId>) -> Option<(u64, u64)> {
 }
 
 /// One round of polling, as `replica` saw it.
-#[derive(Clone)]
 pub(super) struct Poll<'a> {
     pub replica: ReplicaId,
     pub evidence: Evidence,
@@ -202,30 +201,5 @@ impl Poll<'_> {
         (self.has_marked_entries(last_log_id, has_term_timeout_elapsed)
             && (is_poll_complete || is_sufficient))
             .then_some(min_state)
-    }
-
-    /// Returns the least log that is safe if up to `peer_count` of the peers with the longest logs
-    /// count as silent. Their commit marks still apply.
-    pub fn compute_log_bound(&self, peer_count: usize) -> Option<Option<(u64, u64)>> {
-        let mut peers =
-            Vec::from_iter(
-                self.results
-                    .iter()
-                    .filter_map(|(&peer, result)| match *result {
-                        PollResult::Known { last_log_id, .. } => {
-                            Some((convert_log_id(last_log_id), peer))
-                        }
-                        _ => None,
-                    }),
-            );
-        peers.sort_unstable();
-        let mut poll = self.clone();
-        let bounds = (peers.iter().rev().take(peer_count)).filter_map(|&(_, peer)| {
-            poll.results.insert(peer, PollResult::Silent);
-            let bound = poll.compute_min_state(true)?.last_log_id;
-            let last_log_id = bound.max(convert_log_id(self.last_log_id));
-            self.has_marked_entries(last_log_id, true).then_some(bound)
-        });
-        bounds.min()
     }
 }

@@ -50,9 +50,6 @@ pub(super) struct Round {
     pub is_outdated: bool,
     /// Whether the cluster map, which lists the group's present voters, has not arrived.
     pub is_map_pending: bool,
-    /// How many of the peers with the longest logs have failed to become the leader. Zero until Raft
-    /// has run for longer than the term timeout.
-    pub stalled_peer_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -183,12 +180,6 @@ impl Rejoin {
                 false => Decision::PollAgain,
             };
         };
-        let best_log_id = min_state.last_log_id;
-        if !poll.has_confirmed_leader()
-            && let Some(bound) = poll.compute_log_bound(round.stalled_peer_count)
-        {
-            min_state.last_log_id = bound;
-        }
         if evidence.freshness == Freshness::Current {
             return Decision::Start(min_state);
         }
@@ -200,7 +191,7 @@ impl Rejoin {
         }
         if poll.has_result(PollResult::Silent) && !poll.has_confirmed_leader() {
             let own_term = round.last_log_id.map_or(0, |log_id| log_id.leader_id.term);
-            let log_term = own_term.max(best_log_id.map_or(0, |(term, _)| term));
+            let log_term = own_term.max(min_state.last_log_id.map_or(0, |(term, _)| term));
             min_state.term = min_state.term.max(log_term + SKIPPED_TERM_COUNT);
         }
         Decision::Start(min_state)

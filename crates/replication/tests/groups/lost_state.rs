@@ -285,28 +285,6 @@ async fn group_recovers_when_peer_with_best_log_fails_after_its_answer() {
     cluster.verify_leader(GROUP).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn group_recovers_when_peer_with_best_log_answers_but_cannot_lead() {
-    let mut cluster = Cluster::start(6, 5).await;
-    cluster.write_keys(GROUP, 0..10).await;
-    let (_, leader) = cluster.wait_for_leader(GROUP).await;
-    for node in 1..5 {
-        cluster.crash_node(node).await;
-    }
-    assert!(leader.propose((99, create_value(0, 8))).await.is_err());
-    cluster.crash_node(0).await;
-    // Node 0 cannot rejoin beside two silent voters.
-    cluster.network.partition_hosts(&get_name(0), &get_name(3));
-    cluster.network.partition_hosts(&get_name(0), &get_name(4));
-    for node in 0..5 {
-        cluster.start_node(node).await;
-    }
-    sleep(Duration::from_secs(15)).await;
-    assert!(cluster.find_leader(GROUP).is_some());
-    cluster.network.heal_partitions();
-    cluster.verify_leader(GROUP).await;
-}
-
 /// An old drive may hold the vote for a candidate, but not that the candidate won and has a lease.
 #[tokio::test(start_paused = true)]
 async fn replica_with_uncommitted_vote_waits_out_the_leader_lease() {

@@ -181,7 +181,7 @@ fn run_seed(seed: u64) {
 
 #[test]
 fn accepted_and_reserved_bytes_commit_after_random_calls_at_a_limit() {
-    for seed in [2, 13, 124, 414].map(|seed| seed + get_seed()) {
+    for seed in [2, 13, 24, 35, 124, 414].map(|seed| seed + get_seed()) {
         println!("seed {seed}");
         run_seed(seed);
     }

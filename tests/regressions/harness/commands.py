@@ -2,7 +2,9 @@
 
 import os
 import subprocess
+import time
 from multiprocessing.managers import BaseManager
+from pathlib import Path
 
 from harness.calls import start_thread
 
@@ -58,6 +60,9 @@ class Launcher:
                 start_new_session=True,
                 **options,
             )
+        # `Popen` returns during `execve`, before the command line identifies the process.
+        while process.poll() is None and not Path(f"/proc/{process.pid}/cmdline").read_bytes():
+            time.sleep(0.001)
         start_thread(process.wait)
         return process.pid
 

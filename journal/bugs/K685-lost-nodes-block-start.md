@@ -21,6 +21,10 @@ which a majority of the nodes has confirmed before the first poll.
 
 A node that returns becomes a member about a second after it can be chosen as a voter. The models have no witnesses; the rule that they check is unchanged, and only its count of silent witnesses differs.
 
+## What remains
+
+The scenario failed in one of seven later runs, so it is marked. It cuts the power as soon as `status` shows the nodes as lost. By reading, the nodes' records drop them only in a later round of polls, about a second afterwards, and until then they still count. The failed run kept no logs, so that is not confirmed.
+
 ## Tests
 
 `voters/power_cut_waits_for_lost_nodes_without_replica`.

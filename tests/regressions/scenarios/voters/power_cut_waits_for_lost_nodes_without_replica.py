@@ -1,3 +1,4 @@
+# Possible violation: ^with three intact voters, a creation is pending after 45 s$
 # Bug: K685
 """Two nodes that failed and were rebuilt earlier keep the cluster from starting.
 

@@ -164,11 +164,19 @@ async fn refresh_copies(admin: &AdminArguments) -> Result<()> {
 }
 
 /// Waits for every node, and returns the first error.
-pub(super) async fn request_copies(cluster: &ClusterClient) -> Result<(), Error> {
+async fn request_copies(cluster: &ClusterClient) -> Result<(), Error> {
     let map = cluster.get_map();
     let nodes = list_up_nodes(cluster)
         .into_iter()
         .filter_map(|node| map.nodes.get(&node));
+    request_node_copies(cluster, nodes).await
+}
+
+/// Does the same for `nodes`.
+pub(super) async fn request_node_copies(
+    cluster: &ClusterClient,
+    nodes: impl Iterator<Item = &shinglefs_protocol::cluster::NodeInfo>,
+) -> Result<(), Error> {
     join_all(nodes.map(|node| {
         cluster
             .rpc()

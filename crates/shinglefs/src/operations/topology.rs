@@ -14,7 +14,7 @@ use shinglefs_recovery::{DRIVE_SCAN_TIMEOUT, HandOverCopies};
 use shinglefs_routing::ClusterClient;
 use tokio::time::timeout;
 
-use super::metadata::request_copies;
+use super::metadata::request_node_copies;
 use super::{
     DRY_RUN_NOTICE, change_cluster, fetch_status, find_unreported_problem, query_shard,
     wait_for_completion,
@@ -192,7 +192,10 @@ async fn wait_for_copies(cluster: &ClusterClient, target: Target) -> Result<()> 
 
 /// Replaces the metadata copies, which may refer to the columns that a drain has moved off `target`.
 async fn replace_copies(cluster: &ClusterClient, target: Target) -> Result<()> {
-    request_copies(cluster).await.with_context(|| {
+    // The client's own map may still show a node that has just stopped as up.
+    let map = fetch_status(cluster).await?.map;
+    let nodes = (map.nodes.values()).filter(|info| info.liveness == NodeLiveness::Up);
+    request_node_copies(cluster, nodes).await.with_context(|| {
         format!("cannot replace the metadata copies, which need {target}; run this command again")
     })
 }

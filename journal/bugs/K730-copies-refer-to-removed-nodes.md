@@ -26,6 +26,6 @@ One more copy of all metadata for each of those commands. An export file from be
 
 `recovery/recovery_after_drains_keeps_unchanged_files`.
 
-An independent test showed that `remove` then failed on a full cluster. The fix of K669 ended that (`recovery/drained_node_is_removed_from_full_cluster`).
+An independent test showed that `remove` then failed on a full cluster. The fix of K669 narrowed that, but one of three later runs still found no zone for a copy. That is open (`recovery/drained_node_is_removed_from_full_cluster`, marked). The command could skip copies that are newer than the last moved column.
 
 The first version chose the nodes by the command's cached map, so `remove` sometimes asked the node that had just stopped, and failed (`administration/drain_keeps_metadata_copies`). It now uses the leader's map.

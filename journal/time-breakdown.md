@@ -6,6 +6,9 @@ One host can neither age `model-full` nor run 1,504 mounts. In the [earlier runs
 **With the ranks on machines of their own, which phases and waits make up a checkpoint, why do the last ranks end last, and does a valid run meet T1 and T2?**
 The smallest cluster for that has 80 storage machines of 3 cores, which age 128 zones in 20 minutes, 32 of 6 cores for 1,440 mounts of readers and churn, and 16 for the ranks.
 
+The changes to the cleaner, the burst's ramp, reads and failover were each measured on one host or in the simulator, which have neither 1,504 mounts nor 80 nodes' CPU limits. That leaves a second question for the same cluster:
+**What do checkpoints take with those changes, alone, beside another user and with two faults; what do restores take; and is every byte intact afterwards?** No run at this size has finished that verification.
+
 ## Setting
 
 **Scale model**: `model-full` at scale 256, with 128 zones, 16 shards and 12.5 million files, 85% full and aged by 3efab005 in 25 minutes. The commands are in [benchmarks.md](../docs/reference/benchmarks.md#several-hosts).

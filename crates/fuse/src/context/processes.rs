@@ -102,14 +102,21 @@ fn read_start_time(process_id: i32) -> Option<Duration> {
     Caller::from_thread_id(process_id as u32)?.read_start_time()
 }
 
+/// Whether `process_id` is the first process of a pid namespace, and so adopts that namespace's orphans.
+fn is_namespace_init(process_id: i32) -> bool {
+    let status = Caller::from_thread_id(process_id as u32).and_then(Caller::read_status);
+    process_id == 1 || status.and_then(|status| status.nspid?.pop()) == Some(1)
+}
+
 /// Inspects the first of `process_ids`. A process has the session of its original parent, unless it leads
-/// its own. It blocks.
+/// its own. Nothing distinguishes an `init`'s own children from the orphans of its session. It blocks.
 fn identify_orphan(process_ids: &[i32]) -> Option<Orphan> {
     let &[id, parent_id, ..] = process_ids else {
         return None;
     };
     let session_id = find_session_id(id).filter(|session_id| {
-        *session_id != id && Some(*session_id) != find_session_id(parent_id)
+        *session_id != id
+            && (Some(*session_id) != find_session_id(parent_id) || is_namespace_init(parent_id))
     })?;
     Some(Orphan {
         session_id,

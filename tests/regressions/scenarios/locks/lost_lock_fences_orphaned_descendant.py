@@ -1,53 +1,7 @@
 # Bug: K724
-"""A lock holder's descendant must be fenced also after its parent has exited.
+"""A lock holder's descendant must be fenced also after its parent has exited."""
 
-The holder starts a background writer through a shell, as `subprocess.run("... &", shell=True)`
-does, which closes the lock's descriptor. In the control, that shell waits for the writer.
-"""
+from harness.orphans import check_orphan_is_fenced
+from harness.scenario import run_scenario
 
-import fcntl
-import os
-import signal
-import subprocess
-import sys
-
-from harness.files import read_file, write_file
-from harness.scenario import IS_CONTROL, run_scenario
-
-SCRIPT = """
-exec 8<&0
-(echo ready; read line <&8; printf old | dd of=data conv=notrunc,fsync status=none; echo $?) &
-"""
-HOLDER_PROGRAM = """
-import fcntl, os, subprocess, sys, time
-fcntl.flock(os.open("lock", os.O_RDWR), fcntl.LOCK_EX)
-subprocess.run(sys.argv[1], shell=True)
-time.sleep(300)
-"""
-
-
-def check_cluster(cluster) -> str | None:
-    mount, other_mount = cluster.mounts
-    write_file(f"{other_mount}/lock", b"")
-    write_file(f"{other_mount}/data", b"...")
-    holder = subprocess.Popen(
-        [sys.executable, "-c", HOLDER_PROGRAM, SCRIPT + ("wait" if IS_CONTROL else "")],
-        cwd=mount,
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        bufsize=0,
-    )
-    assert holder.stdout.readline() == b"ready\n"
-
-    cluster.send_signal("mount-0", signal.SIGSTOP)
-    fcntl.flock(os.open(f"{other_mount}/lock", os.O_RDWR), fcntl.LOCK_EX)
-    write_file(f"{other_mount}/data", b"new", flags=0)
-    cluster.send_signal("mount-0", signal.SIGCONT)
-    holder.stdin.write(b"continue\n")
-    exit_status = int(holder.stdout.readline())
-    if (actual := read_file(f"{other_mount}/data")) != b"new" or exit_status == 0:
-        return f"the descendant's dd exited with {exit_status}, and the file has {actual}"
-    return None
-
-
-run_scenario(check_cluster, nodes=5, shards=1)
+run_scenario(check_orphan_is_fenced, nodes=5, shards=1)

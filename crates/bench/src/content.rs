@@ -5,11 +5,13 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, CWD, Mode, OFlags, fadvise, openat};
+use rustix::io::retry_on_intr;
 
 /// Size of the reads and writes of fill, churn and verification.
 pub const TRANSFER_SIZE_BYTES: usize = 1 << 20;
@@ -81,8 +83,16 @@ impl FileSpec {
 
     /// Opens the file and evicts it from this mount's page cache.
     pub fn open_cold(&self) -> Result<File> {
+        self.open_cold_at(CWD, &self.path)
+    }
+
+    /// `relative_path` leads from `directory` to the file.
+    fn open_cold_at(&self, directory: impl AsFd, relative_path: &Path) -> Result<File> {
         let open_file = || -> io::Result<File> {
-            let file = File::open(&self.path)?;
+            let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+            let descriptor =
+                retry_on_intr(|| openat(&directory, relative_path, flags, Mode::empty()))?;
+            let file = File::from(descriptor);
             fadvise(&file, 0, None, Advice::DontNeed)?;
             Ok(file)
         };
@@ -134,12 +144,27 @@ pub struct VerifyingReader {
 
 impl VerifyingReader {
     pub fn open(spec: FileSpec, unknown_seed_mask: u64) -> Result<Self> {
-        Ok(Self {
-            file: spec.open_cold()?,
+        Ok(Self::new(spec.open_cold()?, spec, unknown_seed_mask))
+    }
+
+    /// Looks up only the file's name in `parent`, which is the open directory of `spec.path`.
+    pub fn open_in_directory(
+        parent: &File,
+        spec: FileSpec,
+        unknown_seed_mask: u64,
+    ) -> Result<Self> {
+        let name = spec.path.file_name().expect("a file has a name");
+        let file = spec.open_cold_at(parent, Path::new(name))?;
+        Ok(Self::new(file, spec, unknown_seed_mask))
+    }
+
+    fn new(file: File, spec: FileSpec, unknown_seed_mask: u64) -> Self {
+        Self {
             spec,
             unknown_seed_mask,
+            file,
             offset_bytes: 0,
-        })
+        }
     }
 
     pub fn remaining_bytes(&self) -> u64 {

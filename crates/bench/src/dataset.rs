@@ -5,10 +5,13 @@
 //! - A replacement has the size of the file that it replaces, so churn holds the fill level.
 //! - Neither its directory nor its creation time tells whether a file is frequently replaced.
 
+use std::collections::HashMap;
+use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -86,13 +89,16 @@ impl FileSet {
         }
     }
 
-    pub fn open_file(&self, root: &Path, index: usize) -> Result<VerifyingReader> {
+    /// Returns the file's current spec, and the mask of its seed's unknown bits.
+    fn get_expected_content(&self, root: &Path, index: usize) -> (FileSpec, u64) {
         let generation = *self.generations[index].lock();
-        let unknown_seed_mask = generation.map_or(GENERATION_MASK, |_| 0);
-        VerifyingReader::open(
-            self.get_spec(root, index, generation.unwrap_or(0)),
-            unknown_seed_mask,
-        )
+        let spec = self.get_spec(root, index, generation.unwrap_or(0));
+        (spec, generation.map_or(GENERATION_MASK, |_| 0))
+    }
+
+    pub fn open_file(&self, root: &Path, index: usize) -> Result<VerifyingReader> {
+        let (spec, unknown_seed_mask) = self.get_expected_content(root, index);
+        VerifyingReader::open(spec, unknown_seed_mask)
     }
 
     pub fn replace_file(&self, root: &Path, index: usize) -> Result<()> {
@@ -124,8 +130,22 @@ impl FileSet {
         // Each directory is read through another mount than the one that filled it.
         let mut roots = roots.to_vec();
         roots.rotate_left(1);
+        // Each directory is opened once, because every walk of a whole path loads the root's shard.
+        let directories = Mutex::new(HashMap::<PathBuf, Arc<File>>::new());
+        let open_directory = |path: &Path| {
+            if let Some(directory) = directories.lock().get(path) {
+                return anyhow::Ok(directory.clone());
+            }
+            let directory =
+                File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+            let directory = Arc::new(directory);
+            directories.lock().insert(path.into(), directory.clone());
+            Ok(directory)
+        };
         self.for_each_file("verify", &roots, thread_count, |root, index| {
-            self.open_file(root, index)?.verify_to_end()
+            let (spec, unknown_seed_mask) = self.get_expected_content(root, index);
+            let parent = open_directory(spec.path.parent().expect("a file has a directory"))?;
+            VerifyingReader::open_in_directory(&parent, spec, unknown_seed_mask)?.verify_to_end()
         })
     }
 
@@ -276,6 +296,32 @@ mod tests {
             "hot_count={hot_count}"
         );
         assert!(counts.iter().all(|&count| count > 0));
+    }
+
+    #[test]
+    fn verification_reports_wrong_byte_in_any_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let roots = [root.path().to_owned()];
+        let files = FileSet::new("tree", vec![16; FILES_PER_DIRECTORY + 1]);
+        create_directory(&roots[0].join("tree")).unwrap();
+        for directory in ["tree/0", "tree/1"] {
+            create_directory(&roots[0].join(directory)).unwrap();
+        }
+        let list_specs =
+            || (0..files.count_files()).map(|index| files.get_spec(&roots[0], index, 0));
+        for spec in list_specs() {
+            std::fs::write(&spec.path, spec.generate_content()).unwrap();
+        }
+        files.verify_files(&roots, 4).unwrap();
+        for spec in list_specs().take(8) {
+            let mut content = spec.generate_content();
+            content[15] ^= 1;
+            std::fs::write(&spec.path, content).unwrap();
+            let error = files.verify_files(&roots, 4).unwrap_err().to_string();
+            let expected = format!("wrong data in {} at offset 15", spec.path.display());
+            assert!(error.starts_with(&expected), "{error}");
+            std::fs::write(&spec.path, spec.generate_content()).unwrap();
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::LinkDirection;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::drive_delays::{Delay, DriveDelays};
+use crate::drive_delays::{Delay, DriveDelays, PendingRead};
 use crate::link_window::LinkWindow;
 
 /// Long enough for a deep drive queue. The cluster map and hedging react to failures sooner.
@@ -57,6 +57,8 @@ impl DriveCaller {
     /// Makes one attempt, which ends early when the cluster map declares the drive unreadable.
     pub(crate) async fn read_blocks(&self, request: &ReadBlocks, column: u8) -> Result<Bytes> {
         let length_bytes = request.block_count as usize * BLOCK_SIZE_BYTES;
+        // Its drop locks `delays`, so it is declared before the guard below.
+        let _pending_read = PendingRead::new(&self.delays, request.location.drive, length_bytes);
         let permit = (self.downlink.admit_transfer(length_bytes, length_bytes)).await;
         let (drive, start_time) = (request.location.drive, Instant::now());
         let deadline = start_time + request.slack;

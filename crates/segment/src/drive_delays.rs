@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shinglefs_environment::MovingMean;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
 use shinglefs_protocol::{DriveId, NodeId};
@@ -65,6 +66,8 @@ pub(crate) struct DriveDelays {
     lateness: DriveAverages<2>,
     /// A drive serves a prefetch as soon as it is idle, so this shows its load before any read is late.
     latency: DriveAverages<4>,
+    /// The bytes that this process has requested of each drive and still awaits.
+    pending_bytes: BTreeMap<DriveId, usize>,
     reply_times: BTreeMap<NodeId, Instant>,
     /// The delay of all drives of a node, and when it expires.
     suspected_nodes: BTreeMap<NodeId, (Delay, Instant)>,
@@ -107,8 +110,11 @@ impl DriveDelays {
             .unwrap_or_else(|| Delay::Queued(self.lateness.get_mean(drive)))
     }
 
-    pub(crate) fn estimate_latency(&self, drive: DriveId) -> Duration {
-        self.latency.get_mean(drive)
+    /// Includes the transfer of the pending reads, because a restore requests most of its cells before any reply.
+    pub(crate) fn estimate_latency(&self, usage: &ClusterUsage, drive: DriveId) -> Duration {
+        let pending_bytes = self.pending_bytes.get(&drive).copied().unwrap_or(0);
+        let seconds = pending_bytes as f64 * usage.median_seconds_per_byte;
+        self.latency.get_mean(drive) + Duration::try_from_secs_f64(seconds).unwrap_or_default()
     }
 
     pub(crate) fn record_read(&mut self, drive: DriveId, latency: Duration, slack: Duration) {
@@ -167,11 +173,53 @@ impl DriveDelays {
     }
 }
 
+/// Counts a read in [`DriveDelays::estimate_latency`] until it is dropped.
+pub(crate) struct PendingRead<'a> {
+    delays: &'a Mutex<DriveDelays>,
+    drive: DriveId,
+    length_bytes: usize,
+}
+
+impl<'a> PendingRead<'a> {
+    pub(crate) fn new(delays: &'a Mutex<DriveDelays>, drive: DriveId, length_bytes: usize) -> Self {
+        *delays.lock().pending_bytes.entry(drive).or_default() += length_bytes;
+        Self {
+            delays,
+            drive,
+            length_bytes,
+        }
+    }
+}
+
+impl Drop for PendingRead<'_> {
+    fn drop(&mut self) {
+        let pending_bytes = &mut self.delays.lock().pending_bytes;
+        *pending_bytes.entry(self.drive).or_default() -= self.length_bytes;
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::time::sleep;
 
     use super::*;
+
+    #[test]
+    fn latency_includes_a_read_only_while_it_is_pending() {
+        let delays = Mutex::<DriveDelays>::default();
+        let usage = ClusterUsage {
+            median_seconds_per_byte: 0.5,
+            ..ClusterUsage::default()
+        };
+        let estimate_seconds = || {
+            [1, 2].map(|drive| (delays.lock().estimate_latency(&usage, DriveId(drive))).as_secs())
+        };
+        let [first, _second] =
+            [4, 6].map(|length_bytes| PendingRead::new(&delays, DriveId(1), length_bytes));
+        assert_eq!(estimate_seconds(), [5, 0]);
+        drop(first);
+        assert_eq!(estimate_seconds(), [3, 0]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn estimate_returns_to_the_mean_without_samples() {

@@ -170,8 +170,9 @@ impl SegmentReader {
         {
             return None;
         }
+        let usage = self.drives.cluster.get_usage();
         let estimate_latency = |drive| match self.drives.estimate_delay(drive) {
-            Delay::Queued(_) => self.drives.delays.lock().estimate_latency(drive),
+            Delay::Queued(_) => self.drives.delays.lock().estimate_latency(&usage, drive),
             Delay::Slow | Delay::Unavailable => Duration::MAX,
         };
         let latencies = Vec::from_iter(layout.list_drives().map(estimate_latency));

@@ -36,6 +36,8 @@ pub(crate) struct Demand {
     pub has_urgent_read: bool,
     /// Whether a read had a deadline that was not urgent, as those of a paced reader have.
     pub has_prefetch: bool,
+    /// Whether such a read has missed its deadline, so that its application probably waits.
+    pub has_late_prefetch: bool,
     /// Whether a job has waited for [`MAX_WEIGHTED_WAIT`].
     pub is_overdue: bool,
 }
@@ -76,8 +78,10 @@ pub(crate) fn list_demands(queues: &[VecDeque<Job>; CLASS_COUNT], now: Instant) 
             let (queue_time, slack) = match job {
                 Job::Read(read) => {
                     if class == IoClass::Read as usize {
+                        let is_prefetch = read.slack >= URGENT_READ_SLACK;
                         demand.has_urgent_read |= read.is_urgent(now);
-                        demand.has_prefetch |= read.slack >= URGENT_READ_SLACK;
+                        demand.has_prefetch |= is_prefetch;
+                        demand.has_late_prefetch |= is_prefetch && read.deadline < now;
                     }
                     (read.deadline - read.slack, read.deadline - now)
                 }

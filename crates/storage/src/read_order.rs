@@ -4,7 +4,9 @@
 //! deadlines give only the order of arrival, in which a paced stream would wait for the whole backlog of
 //! a restore. Its reads have a higher weight than the user's others, and go first when they are due.
 //!
-//! Invariant: the backlog gets its share by weight of the transfers that no burst takes.
+//! Invariants:
+//! - No read overtakes a burst because of its weight, since it would use up the burst's allowance.
+//! - The backlog gets its share by weight of the transfers that no burst takes.
 
 use std::time::Duration;
 
@@ -31,6 +33,7 @@ impl ReadOrder {
     pub fn choose_read<'a>(
         &mut self,
         reads: impl Iterator<Item = &'a ReadJob> + Clone,
+        is_burst: bool,
         now: Instant,
     ) -> Option<&'a ReadJob> {
         let first = reads.clone().next()?;
@@ -39,7 +42,8 @@ impl ReadOrder {
             let (own, other) = (read.owner?.weight, first.owner?.weight);
             (own > other).then_some((read, own.get() / other))
         };
-        if first.deadline < now
+        if !is_burst
+            && first.deadline < now
             && let Some((read, ratio)) = list_until(now + DUE_MARGIN).find_map(find_heavier_read)
         {
             if self.overtaking_count < ratio {

@@ -102,7 +102,7 @@ impl<const N: usize> FairShare<N> {
 pub(crate) struct Turn {
     pub class: IoClass,
     demand: Demand,
-    is_burst: bool,
+    pub is_burst: bool,
     /// Whether prefetches yield to bulk appends until they are due.
     is_slack_borrowed: bool,
 }
@@ -203,8 +203,8 @@ impl Scheduler {
                 is_slack_borrowed: false,
             })
         };
-        let is_writing =
-            |demand: &Demand| demand.has_job(IoClass::Bulk) || demand.has_job(IoClass::Write);
+        // Appends of class `Write` do not prevent a burst, since a user's churn keeps them queued on many drives.
+        let is_writing = |demand: &Demand| demand.has_job(IoClass::Bulk);
         let readers = list_demands(IoClass::Read).filter(|demand| {
             demand.has_urgent_read && !is_writing(demand) && !is_writing(&demands[0])
         });
@@ -256,6 +256,7 @@ impl Scheduler {
         let (class, mut drive_time) = (turn.class, drive_time.min(MAX_CHARGE));
         if class == IoClass::Clean
             && !turn.demand.has_urgent_read
+            && !turn.demand.has_late_prefetch
             && self.cleaner_budget.is_available(start)
         {
             self.cleaner_budget.charge_time(start, drive_time);

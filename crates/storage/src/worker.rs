@@ -20,7 +20,7 @@ use crate::demand::{Owner, get_uid, list_demands};
 use crate::health::HealthMonitor;
 use crate::load::Direction;
 use crate::read_order::ReadOrder;
-use crate::scheduler::{Decision, Scheduler};
+use crate::scheduler::{Decision, Scheduler, Turn};
 use crate::state::{
     BLOCK_BYTES, Job, Mutation, MutationJob, ReadJob, Reply, SharedDrive, get_block_offset,
 };
@@ -120,7 +120,7 @@ impl Worker {
                             (self.scheduler).allows_burst(owner, BurstKind::UrgentReads, start);
                         class == IoClass::Read && state.find_urgent_read(owner, is_promoted, start)
                     };
-                    let direction = self.execute_batch(class, owner, start).await;
+                    let direction = self.execute_batch(&turn, start).await;
                     let now = Instant::now();
                     tracing::trace!(drive = ?shared.label.drive, ?class, elapsed = ?(now - start), "served a batch");
                     self.scheduler
@@ -142,7 +142,8 @@ impl Worker {
         self.shared.state.lock().load.record_probe(start.elapsed());
     }
 
-    async fn execute_batch(&mut self, class: IoClass, owner: Owner, start: Instant) -> Direction {
+    async fn execute_batch(&mut self, turn: &Turn, start: Instant) -> Direction {
+        let (class, owner) = (turn.class, turn.owner());
         if self.slow_failure_expiry <= Instant::now() {
             self.slow_failures.clear();
         }
@@ -155,7 +156,7 @@ impl Worker {
         let (mut transfers, mut length_bytes) = (Vec::new(), 0);
         while transfers.len() < queue_depth
             && length_bytes < self.shared.max_transfer_bytes / 2
-            && let Some((range, reads)) = self.take_reads(class, owner)
+            && let Some((range, reads)) = self.take_reads(turn)
         {
             length_bytes += range.end - range.start;
             transfers.push((range, reads));
@@ -189,15 +190,16 @@ impl Worker {
         load.record_transfer(class, direction, length_bytes, start.elapsed());
     }
 
-    /// If the oldest job in the turn of `owner` is a read, takes the next read and those near it, and returns their range.
-    fn take_reads(&mut self, class: IoClass, owner: Owner) -> Option<(Range<u64>, Vec<ReadJob>)> {
+    /// If the oldest job in `turn` is a read, takes the next read and those near it, and returns their range.
+    fn take_reads(&mut self, turn: &Turn) -> Option<(Range<u64>, Vec<ReadJob>)> {
+        let (class, owner) = (turn.class, turn.owner());
         let queue = &mut self.shared.state.lock().queues[class as usize];
         let jobs = queue.iter().filter(|job| job.is_in_turn(owner));
         let reads = jobs.map_while(|job| match job {
             Job::Read(read) => Some(read),
             Job::Mutation(_) => None,
         });
-        let first = self.read_order.choose_read(reads, Instant::now())?;
+        let first = (self.read_order).choose_read(reads, turn.is_burst, Instant::now())?;
         let (zone, mut range) = (first.zone, first.range.clone());
         let max_bytes = self.shared.max_transfer_bytes;
         let max_gap_bytes = self.shared.get_window_bytes();

@@ -4,6 +4,7 @@ mod appends;
 mod failures;
 mod health;
 mod neighbors;
+mod restores;
 mod scheduling;
 mod sharing;
 mod zones;

@@ -197,8 +197,12 @@ async fn write_burst_takes_three_quarters_of_drive_and_delays_reads_little() {
     };
     let idle_time = write_burst(10).await;
     let (mut latencies, mut other_latencies) = (Vec::new(), Vec::new());
+    let write_after_read_burst = async {
+        sleep(Duration::from_secs(2)).await;
+        write_burst(20).await
+    };
     let contended_time = tokio::select! {
-        time = write_burst(20) => time,
+        time = write_after_read_burst => time,
         () = read_cells(&fixture, sources[0], IoClass::Read, &mut latencies) => unreachable!(),
         () = read_cells(&fixture, sources[1], IoClass::Read, &mut other_latencies) => unreachable!(),
     };

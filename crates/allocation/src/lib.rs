@@ -8,10 +8,12 @@
 //!   below it are whole stripes (I2), whoever granted them.
 //! - A segment is sealed only after its durable stripes are released, or their sessions have ended. If a
 //!   drive has restarted or writers lack its zones, it is sealed earlier, and the stripes are written again.
+//! - A sustained writer leaves writable segments for the paced writes of other users, and never starves.
 //! - Avoiding a drive is a preference. A writer that gets no other segment gets one on that drive (I13).
 
 mod drive_claims;
 mod epoch;
+mod headroom;
 mod open_segment;
 mod pacing;
 mod pool;
@@ -19,6 +21,7 @@ mod reservations;
 mod segment_set;
 mod task;
 mod user_turns;
+mod waiter;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,11 +34,13 @@ use shinglefs_protocol::cluster::{AllocationReport, ClusterMap, ClusterUsage};
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe, ReserveSpace};
 use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream};
 use shinglefs_protocol::share::Requester;
+use shinglefs_protocol::version::PROTOCOL_VERSION_10;
 use shinglefs_protocol::{DriveId, Error, Result, SegmentId, SessionId};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 pub use epoch::get_next_epoch;
+use headroom::PacedDemand;
 use open_segment::Condition;
 use pool::Pool;
 pub use task::{FenceTask, OpenTask, ResumeTask, Task};
@@ -61,6 +66,7 @@ struct Context {
     term: u64,
     now: Instant,
     placer: Placer,
+    paced_demand: PacedDemand,
     tasks: Vec<Task>,
 }
 
@@ -89,6 +95,7 @@ impl Allocator {
             term,
             now,
             placer: Placer::new(generator),
+            paced_demand: PacedDemand::new(now),
             tasks: Vec::new(),
         };
         Self {
@@ -183,6 +190,7 @@ impl Allocator {
 
     /// Follows `tables`, the inputs and the time. Call it periodically.
     pub fn advance_time(&mut self, tables: &impl ShardTables) {
+        self.context.paced_demand.advance_time(self.context.now);
         self.evict_segment();
         self.close_empty_segments(tables);
         self.revoke_blocked_grants();
@@ -207,7 +215,7 @@ impl Allocator {
             pools[index].has_lender = healthy_lenders.iter().any(|&lender| lender != index);
             for &lender_index in healthy_lenders.iter().chain(&lenders) {
                 if let Ok([pool, lender]) = pools.get_disjoint_mut([index, lender_index]) {
-                    pool.borrow_stripes(lender, tables, &self.context);
+                    pool.borrow_stripes(lender, tables, &mut self.context);
                 }
             }
         }
@@ -217,6 +225,9 @@ impl Allocator {
         let mut report = AllocationReport::default();
         for pool in self.pools.values() {
             pool.add_to_report(&mut report, &self.context);
+        }
+        if self.context.placer.map.active_protocol_version >= PROTOCOL_VERSION_10 {
+            report.paced_bytes = self.context.paced_demand.get_report();
         }
         report
     }

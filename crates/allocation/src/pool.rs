@@ -1,6 +1,6 @@
 //! Serves the requests of one stream by user and in arrival order, and opens segments as their backlog requires.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use shinglefs_placement::{PlacementRequest, Purpose};
@@ -16,11 +16,14 @@ use shinglefs_protocol::{
 };
 use tokio::time::Instant;
 
+use crate::headroom::{
+    THROTTLED_STRIPE_INTERVAL, can_restore_headroom, compute_headroom, find_sustained_bytes,
+};
 use crate::open_segment::{Condition, OpenSegment, Phase};
-use crate::pacing::compute_delay;
 use crate::reservations::Reservations;
 use crate::segment_set::{SegmentSet, compute_backlog_cell_count};
-use crate::user_turns::{MAX_TURN_WAIT, UserTurns};
+use crate::user_turns::{Turn, UserTurns};
+use crate::waiter::Waiter;
 use crate::{Context, Reply, ShardTables};
 
 /// A request is answered within this time, which is below the timeout after which its sender resends it.
@@ -58,35 +61,6 @@ impl RetiredIds {
     }
 }
 
-struct Waiter {
-    request: GrantStripe,
-    requester: Option<Requester>,
-    arrival_time: Instant,
-    has_lacked_space: bool,
-    reply: Reply<GrantedStripe>,
-}
-
-impl Waiter {
-    fn get_wait_duration(&self, now: Instant) -> Duration {
-        self.request
-            .wait_duration
-            .saturating_add(now - self.arrival_time)
-    }
-
-    fn is_admitted(&self, context: &Context) -> bool {
-        self.get_wait_duration(context.now) >= compute_delay(&self.request, &context.placer)
-    }
-
-    fn is_hedge(&self) -> bool {
-        self.request.lag.is_some()
-    }
-
-    /// Returns the user in whose turn it is served, or `None` if it is served in any.
-    fn find_turn_user(&self, now: Instant) -> Option<Requester> {
-        (self.requester).filter(|_| !self.is_hedge() && self.get_wait_duration(now) < MAX_TURN_WAIT)
-    }
-}
-
 pub(crate) struct Pool {
     stream: Stream,
     pub segments: SegmentSet,
@@ -95,6 +69,8 @@ pub(crate) struct Pool {
     /// The longest wait first.
     waiters: VecDeque<Waiter>,
     turns: UserTurns,
+    /// When the next throttled waiter may get a stripe.
+    throttle_end_time: Option<Instant>,
     /// Why no segment can be opened for requests that have none.
     refusal: Option<String>,
     /// Whether no healthy segment has space or can be opened.
@@ -112,6 +88,7 @@ impl Pool {
             retired_ids: RetiredIds::default(),
             waiters: VecDeque::new(),
             turns: UserTurns::default(),
+            throttle_end_time: None,
             refusal: None,
             lacks_healthy_segment: false,
             has_lender: false,
@@ -119,7 +96,14 @@ impl Pool {
     }
 
     pub fn get_longest_wait(&self, now: Instant) -> Duration {
-        (self.waiters.front()).map_or(Duration::ZERO, |waiter| waiter.get_wait_duration(now))
+        let mut longest_wait = Duration::ZERO;
+        for waiter in &self.waiters {
+            if waiter.get_wait_duration(now) <= longest_wait {
+                break;
+            }
+            longest_wait = longest_wait.max(waiter.get_unthrottled_wait(now));
+        }
+        longest_wait
     }
 
     /// `granted_stripe` is the answer to an earlier copy of `request`.
@@ -158,6 +142,8 @@ impl Pool {
                 requester,
                 arrival_time: now,
                 has_lacked_space: false,
+                headroom_count: 0,
+                release_time: None,
                 reply,
             },
         );
@@ -184,7 +170,9 @@ impl Pool {
         let now = context.now;
         report.lacks_open_zones |= self.refusal.is_some() && context.placer.lacks_open_zones();
         if self.refusal.is_some() && self.is_foreground() {
-            report.waiting_request_count += self.waiters.len() as u64;
+            report.waiting_request_count += (self.waiters.iter())
+                .filter(|waiter| waiter.is_released(now))
+                .count() as u64;
             report.longest_wait = report.longest_wait.max(self.get_longest_wait(now));
         }
     }
@@ -195,6 +183,7 @@ impl Pool {
 
     /// Opens segments and answers requests until neither is possible.
     pub fn dispatch_requests(&mut self, context: &mut Context) {
+        self.update_headrooms(context);
         loop {
             let worst = self.open_segments(context);
             self.lacks_healthy_segment = worst != Condition::Healthy;
@@ -210,14 +199,13 @@ impl Pool {
         &mut self,
         lender: &mut Self,
         tables: &impl ShardTables,
-        context: &Context,
+        context: &mut Context,
     ) {
         if !self.lacks_healthy_segment || !self.is_foreground() {
             return;
         }
-        while let Some(waiter) = self.waiters.front()
-            && waiter.get_wait_duration(context.now) >= context.placer.get_sharing_delay()
-            && waiter.is_admitted(context)
+        while let Some(index) = self.select_borrower(context)
+            && let waiter = &self.waiters[index]
             && let Some(stripe) = (lender.lend_stripe(
                 &waiter.request,
                 Condition::Healthy,
@@ -228,18 +216,95 @@ impl Pool {
                 // Without any segment of its own, a slow drive is better than none.
                 let is_last_resort = self.refusal.is_some()
                     && !waiter.is_hedge()
-                    && waiter.get_wait_duration(context.now)
+                    && waiter.get_unthrottled_wait(context.now)
                         >= context.placer.get_last_resort_delay();
                 is_last_resort.then(|| {
                     lender.lend_stripe(&waiter.request, Condition::Impaired, tables, context)
                 })?
             })
-            && let Some(waiter) = self.waiters.pop_front()
         {
-            let _ = waiter.reply.send(Ok(GrantedStripe {
-                has_waited_for_space: true,
-                ..stripe
-            }));
+            self.waiters[index].has_lacked_space = true;
+            self.finish_grant(index, stripe, context);
+        }
+    }
+
+    /// Returns the index of the first waiter that has its turn, among those that may borrow a stripe.
+    fn select_borrower(&self, context: &Context) -> Option<usize> {
+        let sharing_delay = context.placer.get_sharing_delay();
+        let can_borrow = |waiter: &&Waiter| {
+            waiter.get_unthrottled_wait(context.now) >= sharing_delay && waiter.is_admitted(context)
+        };
+        let turn = self.choose_turn(self.waiters.iter().filter(can_borrow), context);
+        (self.waiters.iter())
+            .position(|waiter| can_borrow(&waiter) && waiter.has_turn(turn, context))
+    }
+
+    fn choose_turn<'a>(
+        &self,
+        waiters: impl Iterator<Item = &'a Waiter>,
+        context: &Context,
+    ) -> Option<Turn> {
+        let turns = waiters.filter_map(|waiter| waiter.find_turn(context));
+        self.turns.choose_turn(turns, context.now)
+    }
+
+    /// Removes and answers the waiter at `index`, and charges `stripe` to its user.
+    fn finish_grant(&mut self, index: usize, stripe: GrantedStripe, context: &mut Context) {
+        let waiter = self.waiters.remove(index).expect("the index was checked");
+        let (length_bytes, now) = (stripe.capacity_bytes(), context.now);
+        if let Some(user) = waiter.find_user(context) {
+            self.turns.record_grant(user, length_bytes, now);
+        }
+        if let Some(requester) = waiter.requester
+            && self.is_foreground()
+            && find_sustained_bytes(&waiter.request, &context.placer).is_none()
+        {
+            (context.paced_demand).record_grant(requester.uid, length_bytes);
+        }
+        if waiter.is_throttled(context) {
+            let stripe_bytes = context.placer.map.parameters.max_stripe_payload_bytes();
+            let interval =
+                THROTTLED_STRIPE_INTERVAL.mul_f64(length_bytes as f64 / stripe_bytes as f64);
+            self.throttle_end_time = Some(now + interval);
+            self.update_headrooms(context);
+        }
+        let _ = waiter.reply.send(Ok(GrantedStripe {
+            has_waited_for_space: waiter.has_lacked_space,
+            ..stripe
+        }));
+    }
+
+    /// Sets the `headroom_count` and the `release_time` of each waiter.
+    fn update_headrooms(&mut self, context: &Context) {
+        let (placer, mut sessions) = (&context.placer, BTreeMap::<u32, BTreeSet<_>>::new());
+        if can_restore_headroom(placer) {
+            for waiter in &self.waiters {
+                if let Some((uid, _)) = waiter.find_sustained_user(context) {
+                    (sessions.entry(uid).or_default()).insert(waiter.request.session);
+                }
+            }
+        }
+        let users = BTreeMap::from_iter(sessions.into_iter().map(|(uid, sessions)| {
+            let paced_bytes = context.paced_demand.sum_other_users(uid, placer);
+            (uid, (sessions.len() as u64, paced_bytes))
+        }));
+        for waiter in &mut self.waiters {
+            let headroom_count = waiter
+                .find_sustained_user(context)
+                .and_then(|(uid, bytes)| {
+                    let &(mount_count, paced_bytes) = users.get(&uid)?;
+                    Some(compute_headroom(
+                        bytes.saturating_mul(mount_count),
+                        paced_bytes,
+                        placer,
+                    ))
+                });
+            waiter.headroom_count = headroom_count.unwrap_or(0);
+            waiter.release_time = match self.throttle_end_time {
+                Some(time) if waiter.is_throttled(context) => Some(time),
+                Some(time) if waiter.headroom_count > 0 => Some(time.min(context.now)),
+                _ => None,
+            };
         }
     }
 
@@ -289,6 +354,7 @@ impl Pool {
             (context.placer.get_max_width(self.stream) - PARITY_COLUMN_COUNT) * BLOCK_PAYLOAD_BYTES;
         let busy_backlog = u64::from(SegmentSet::get_busy_backlog(context));
         let (mut waiting_row_count, mut has_first_copy) = (0, false);
+        let mut min_headroom_count = u64::MAX;
         for waiter in self
             .waiters
             .iter()
@@ -297,6 +363,7 @@ impl Pool {
             waiting_row_count +=
                 (waiter.request.length_bytes.div_ceil(row_bytes as u64)).clamp(1, busy_backlog);
             has_first_copy |= !waiter.is_hedge();
+            min_headroom_count = min_headroom_count.min(waiter.headroom_count);
         }
         if self
             .open_for_space(Purpose::Space, waiting_row_count > 0, context)
@@ -326,6 +393,11 @@ impl Pool {
         if waiting_row_count > 0 && !self.segments.is_saturated && has_space {
             let supply = self.segments.get_supply(Condition::Healthy, context);
             let needed_count = (waiting_row_count + supply.backlog).div_ceil(busy_backlog);
+            // The published count lags behind these opens, so each would seem to leave the headroom.
+            let needed_count = match min_headroom_count {
+                0 => needed_count,
+                count => needed_count.min(usage.writable_segment_count.saturating_sub(count)),
+            };
             self.segments.is_saturated = (supply.segment_count..needed_count).any(|_| {
                 self.open_segment(Purpose::Throughput, None, context)
                     .is_err()
@@ -450,21 +522,16 @@ impl Pool {
     /// Returns whether it granted a stripe.
     fn answer_waiters(&mut self, worst: Condition, context: &mut Context) -> bool {
         let (mut has_granted, mut may_grant) = (false, true);
-        let (mut index, now) = (0, context.now);
+        let mut index = 0;
         let admitted = self
             .waiters
             .iter()
             .filter(|waiter| waiter.is_admitted(context));
-        let turn_uid = (self.turns).choose_uid(
-            admitted.filter_map(|waiter| waiter.find_turn_user(now)),
-            now,
-        );
+        let turn = self.choose_turn(admitted, context);
         while let Some(waiter) = self.waiters.get(index) {
-            let has_turn =
-                (waiter.find_turn_user(now)).is_none_or(|user| Some(user.uid) == turn_uid);
             let mut stripe = None;
             let is_admitted = waiter.is_admitted(context);
-            if may_grant && is_admitted && has_turn {
+            if may_grant && is_admitted && waiter.has_turn(turn, context) {
                 // A second copy on an impaired segment would be no faster than the first.
                 let own_worst = if waiter.is_hedge() {
                     Condition::Healthy
@@ -479,34 +546,18 @@ impl Pool {
                 );
                 may_grant = stripe.is_some() || own_worst != worst;
             }
-            if let Some(stripe) = &stripe {
+            if let Some(stripe) = stripe {
                 (self.reservations)
                     .consume_bytes(waiter.request.reservation, stripe.capacity_bytes() as u64);
-                if let Some(requester) = waiter.requester {
-                    self.turns
-                        .record_grant(requester, stripe.capacity_bytes(), now);
-                }
-            }
-            has_granted |= stripe.is_some();
-            let Some(result) = stripe
-                .map(|stripe| {
-                    Ok(GrantedStripe {
-                        has_waited_for_space: waiter.has_lacked_space,
-                        ..stripe
-                    })
-                })
-                .or_else(|| self.find_timeout(waiter, context).map(Err))
-            else {
+                self.finish_grant(index, stripe, context);
+                has_granted = true;
+            } else if let Some(error) = self.find_timeout(waiter, context) {
+                let waiter = self.waiters.remove(index).expect("the index was checked");
+                let _ = waiter.reply.send(Err(error));
+            } else {
                 self.waiters[index].has_lacked_space |= !is_admitted || self.refusal.is_some();
                 index += 1;
-                continue;
-            };
-            let _ = self
-                .waiters
-                .remove(index)
-                .expect("the index was checked")
-                .reply
-                .send(result);
+            }
         }
         has_granted
     }
@@ -514,10 +565,15 @@ impl Pool {
     /// Returns the error for a `waiter` that must not wait any longer.
     fn find_timeout(&self, waiter: &Waiter, context: &Context) -> Option<Error> {
         (context.now >= waiter.arrival_time + MAX_HOLD_DURATION).then(|| {
-            let reason = self.refusal.as_deref().unwrap_or(BUSY_DRIVES_REASON);
-            Error::NoWritableSegment {
-                reason: reason.to_owned(),
-            }
+            let reason = match &self.refusal {
+                Some(refusal) => refusal.clone(),
+                None if waiter.is_throttled(context) => format!(
+                    "{} segments are writable, and a sustained writer must leave {} to other users",
+                    context.placer.usage.writable_segment_count, waiter.headroom_count
+                ),
+                None => BUSY_DRIVES_REASON.to_owned(),
+            };
+            Error::NoWritableSegment { reason }
         })
     }
 }

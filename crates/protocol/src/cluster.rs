@@ -262,6 +262,10 @@ pub struct AllocationReport {
     pub has_refused_writes: bool,
     /// Whether a request waits for an open-zone slot, which any shard can free.
     pub lacks_open_zones: bool,
+    /// By user id, for the users with the most: the bytes granted in the last one to two hours within the
+    /// first segment of a mount's burst. Since protocol version 10.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paced_bytes: Option<BTreeMap<u32, u64>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

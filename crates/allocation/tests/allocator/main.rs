@@ -5,6 +5,7 @@ mod grants;
 mod model;
 mod placement;
 mod racks;
+mod scarcity;
 
 use std::time::Duration;
 

@@ -16,6 +16,7 @@ use shinglefs_protocol::cluster::{
 use shinglefs_protocol::drive::{ColumnLocation, DriveReport};
 use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe, ReserveSpace};
 use shinglefs_protocol::segment::{Lifetime, Segment, SegmentLayout, SegmentState, Stream};
+use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::{
     AllocationId, ClusterId, DriveId, Error, NodeId, Result, SegmentId, SessionId, ShardId, ZoneId,
 };
@@ -248,8 +249,16 @@ impl Model {
     }
 
     pub fn send_request(&mut self, request: GrantStripe) -> Pending {
+        self.send_user_request(request, None)
+    }
+
+    pub fn send_user_request(
+        &mut self,
+        request: GrantStripe,
+        requester: Option<Requester>,
+    ) -> Pending {
         let (reply, receiver) = oneshot::channel();
-        self.allocator.request_stripe(request, None, reply);
+        self.allocator.request_stripe(request, requester, reply);
         self.run_tasks();
         receiver
     }

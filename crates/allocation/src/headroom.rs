@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shinglefs_placement::Placer;
+use shinglefs_protocol::MAX_COLUMN_COUNT;
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::grant::GrantStripe;
 use tokio::time::Instant;
@@ -36,12 +37,13 @@ pub(crate) fn compute_headroom(sustained_bytes: u64, paced_bytes: u64, placer: &
         .min(placer.usage.target_writable_segment_count.div_ceil(2))
 }
 
-/// Whether the cleaner is running and has garbage from which it can restore a headroom.
+/// Whether the cleaner is running and has enough garbage to free a segment.
 pub(crate) fn can_restore_headroom(placer: &Placer) -> bool {
     let usage = &placer.usage;
     usage.writable_segment_count < usage.target_writable_segment_count
         && !usage.is_exhausted
-        && usage.sum_shards(|shard| shard.maintenance.reclaimable_zone_count) > 0
+        && usage.sum_shards(|shard| shard.maintenance.reclaimable_zone_count)
+            >= MAX_COLUMN_COUNT as u64
 }
 
 /// The bytes that this shard has recently granted to paced requests.

@@ -223,7 +223,7 @@ fn writer_takes_all_segments_without_another_user_or_without_garbage() {
         cluster.cleaning_tick_count = u64::MAX;
         cluster.report_remote_job(100);
         let has_garbage = generator.random_bool(0.5);
-        cluster.model.shard.maintenance.reclaimable_zone_count = 1000 * u64::from(has_garbage);
+        cluster.model.shard.maintenance.reclaimable_zone_count = if has_garbage { 1000 } else { 9 };
         let user = if has_garbage { JOB } else { COMPETITOR };
         let mounts = cluster.add_sustained_mounts(user, generator.random_range(1..=6));
         cluster.run_for(40);

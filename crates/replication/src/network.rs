@@ -22,7 +22,6 @@ use crate::contacts::PeerReport;
 use crate::messages::{Append, Envelope, RequestVote, SnapshotStep};
 use crate::replica::Replica;
 use crate::state_machine::{Snapshot, SnapshotData};
-use crate::store::StoreError;
 use crate::types::{Member, RaftTypes, ReplicaId, Vote};
 
 /// Unacknowledged append requests per follower. Entries accumulate into larger requests behind it.
@@ -207,10 +206,7 @@ impl PeerConnection {
                 )
             })?,
             false => {
-                let reader = snapshot.snapshot.file.create_reader();
-                let chunks = stream::try_unfold(reader, |mut reader| async move {
-                    Ok::<_, StoreError>(reader.read_chunk().await?.map(|chunk| (chunk, reader)))
-                });
+                let chunks = snapshot.snapshot.file.read_paced_chunks();
                 (snapshot.meta, chunks.fuse().boxed())
             }
         };

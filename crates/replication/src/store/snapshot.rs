@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{Stream, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::ZoneId;
@@ -20,7 +21,7 @@ use super::zones::ZonePool;
 
 /// Frames are written once they have this size, whose transfer takes about as long as two seeks.
 const TURN_BYTES: usize = 4 << 20;
-/// A turn starts no further write after this time.
+/// A turn starts no further write or read after this time.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(40);
 /// The time of one turn and of the seek back to the log, on the inner zones of a hard disk.
 pub const MAX_COMMIT_DELAY: Duration = Duration::from_millis(100);
@@ -77,6 +78,20 @@ impl SnapshotFile {
             layout,
             sequence: 0,
         }
+    }
+
+    /// Yields the chunks for a transfer, during which the replica commits. The reads take turns
+    /// with the commits, as the writes of a snapshot do.
+    pub fn read_paced_chunks(
+        self: &Arc<Self>,
+    ) -> impl Stream<Item = Result<Vec<u8>, StoreError>> + use<> {
+        let turns = stream::try_unfold(self.create_reader(), |mut reader| async move {
+            let chunks = reader.read_turn().await?;
+            let is_complete = chunks.is_empty();
+            let chunks = stream::iter(chunks.into_iter().map(Ok));
+            Ok::<_, StoreError>((!is_complete).then_some((chunks, reader)))
+        });
+        turns.try_flatten()
     }
 }
 
@@ -211,6 +226,25 @@ pub struct SnapshotReader {
 }
 
 impl SnapshotReader {
+    /// Returns the chunks of one turn, or none after the last chunk.
+    async fn read_turn(&mut self) -> Result<Vec<Vec<u8>>, StoreError> {
+        let pool = self.file.pool.clone();
+        let turn = async {
+            let _guard = pool.write_lock.lock().await;
+            let deadline = Instant::now() + MAX_TURN_DURATION;
+            let (mut chunks, mut length_bytes) = (Vec::new(), 0);
+            while let Some(chunk) = self.read_chunk().await? {
+                length_bytes += chunk.len();
+                chunks.push(chunk);
+                if length_bytes >= TURN_BYTES || Instant::now() >= deadline {
+                    break;
+                }
+            }
+            Ok(chunks)
+        };
+        pool.pacer.run_turn(turn).await
+    }
+
     /// Returns `None` after the last chunk.
     pub async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, StoreError> {
         let mut chunk = Vec::new();

@@ -484,3 +484,43 @@ async fn snapshot_leaves_most_of_the_drive_time_to_commits() {
         "{max_duration:?}"
     );
 }
+
+/// K501. Beside a lost voter, each commit needs the leader's own drive.
+#[tokio::test(start_paused = true)]
+async fn snapshot_transfer_leaves_most_of_the_drive_time_to_commits() {
+    const VALUE_COUNT: u64 = 4096;
+    const VALUE_BYTES: usize = 14 << 10;
+    let geometry = DeviceGeometry {
+        zone_count: 256,
+        zone_size_bytes: 16 << 20,
+        max_open_zone_count: 128,
+    };
+    let mut cluster = Cluster::start_with_geometry(3, 6, geometry).await;
+    let (old_node, leader) = cluster.wait_for_leader(GROUP).await;
+    let value = create_value(0, VALUE_BYTES);
+    for first_key in (0..VALUE_COUNT).step_by(32) {
+        let keys = first_key..first_key + 32;
+        let proposals = keys.map(|key| leader.propose((key, value.clone())));
+        futures::future::try_join_all(proposals).await.unwrap();
+    }
+    sleep(Duration::from_secs(10)).await;
+    cluster.crash_node(old_node).await;
+    cluster.drives[old_node] = cluster.create_drive();
+    cluster.start_node(old_node).await;
+    cluster.write_keys(GROUP, 0..1).await;
+
+    let (_, leader) = cluster.wait_for_leader(GROUP).await;
+    let mut commits = Vec::new();
+    while leader.get_status().healthy_voter_count < 5 {
+        let start_time = Instant::now();
+        leader.propose((0, create_value(0, 200))).await.unwrap();
+        commits.push(start_time.elapsed());
+    }
+    let max_duration = (commits.windows(17).map(|series| series.iter().sum())).max();
+    let max_duration: Duration = max_duration.unwrap();
+    // Unpaced reads of the snapshot made it 588 ms.
+    assert!(
+        max_duration < Duration::from_millis(350),
+        "{max_duration:?}"
+    );
+}

@@ -1,7 +1,8 @@
-//! The drives that a stream's active segments use. Each drive belongs to at most one of them.
+//! The drives that a stream's segments use. Each drive belongs to at most one active segment.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashMap;
 use shinglefs_placement::Placer;
 use shinglefs_protocol::segment::SegmentLayout;
 use shinglefs_protocol::{DriveId, NodeId, SegmentId};
@@ -52,5 +53,23 @@ impl DriveClaims {
             self.drives.remove(&drive);
             *self.node_column_counts.entry(node).or_default() -= 1;
         }
+    }
+}
+
+/// The blocks that each drive has yet to write, for all segments that share it.
+#[derive(Default)]
+pub(crate) struct DriveBacklogs(FxHashMap<DriveId, u32>);
+
+impl DriveBacklogs {
+    pub fn add_segment(&mut self, layout: &SegmentLayout, block_count: u32) {
+        for drive in layout.list_drives().filter(|_| block_count > 0) {
+            *self.0.entry(drive).or_default() += block_count;
+        }
+    }
+
+    /// Sums the backlogs of the drives of `layout`. Returns `None` if one has reached `max_block_count`.
+    pub fn sum_backlogs(&self, layout: &SegmentLayout, max_block_count: u32) -> Option<u32> {
+        let backlogs = (layout.list_drives()).map(|drive| self.0.get(&drive).copied().unwrap_or(0));
+        (backlogs.map(|block_count| (block_count < max_block_count).then_some(block_count))).sum()
     }
 }

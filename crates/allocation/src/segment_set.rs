@@ -11,7 +11,7 @@ use shinglefs_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::drive_claims::DriveClaims;
+use crate::drive_claims::{DriveBacklogs, DriveClaims};
 use crate::open_segment::{BATCH_CELL_COUNT, Condition, OpenSegment, Phase};
 use crate::{Context, FenceTask, OpenTask, ShardTables, Task, get_next_epoch};
 
@@ -309,8 +309,11 @@ impl SegmentSet {
         let cell_block_count = context.placer.map.parameters.max_cell_block_count();
         let max_backlog = max_cell_count * cell_block_count;
         let is_ordered = matches!(self.stream, Stream::Survivor(_));
+        if self.allows_overlap && !is_ordered && worst == Condition::Healthy {
+            return self.choose_overlapping_segment(max_backlog);
+        }
         let candidates = self.list_usable_segments(worst).filter(|segment| {
-            (segment.is_active || self.allows_overlap || is_ordered || worst != Condition::Healthy)
+            (segment.is_active || is_ordered || worst != Condition::Healthy)
                 && segment.phase == Phase::Writable
                 && segment.get_backlog() < max_backlog
         });
@@ -321,6 +324,26 @@ impl SegmentSet {
             true => BATCH_CELL_COUNT * cell_block_count,
         };
         candidates.min_by_key(|segment| (segment.condition, segment.get_backlog() / backlog_unit))
+    }
+
+    /// Returns the healthy segment whose drives have the least to write, and applies `max_backlog` to each
+    /// drive. A limit for each segment would multiply the queue of a drive by the segments that share it.
+    fn choose_overlapping_segment(&self, max_backlog: u32) -> Option<&OpenSegment> {
+        let mut backlogs = DriveBacklogs::default();
+        // The backlog of an impaired segment waits for its faulty drive only.
+        for segment in (self.iter()).filter(|segment| segment.condition == Condition::Healthy) {
+            backlogs.add_segment(&segment.layout, segment.get_backlog());
+        }
+        let candidates = (self.list_usable_segments(Condition::Healthy))
+            .filter(|segment| segment.phase == Phase::Writable)
+            .filter_map(|segment| {
+                Some((
+                    backlogs.sum_backlogs(&segment.layout, max_backlog)?,
+                    segment,
+                ))
+            });
+        let best = candidates.min_by_key(|(backlog, segment)| (*backlog, !segment.is_active));
+        best.map(|(_, segment)| segment)
     }
 
     pub fn grant_stripe(

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use shinglefs_protocol::grant::{BurstSize, GrantEvent, GrantStripe, Lag};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use shinglefs_protocol::grant::{BurstSize, GrantEvent, GrantId, GrantStripe, GrantedStripe, Lag};
 use shinglefs_protocol::{SegmentId, SessionId};
 
 use super::*;
@@ -21,6 +23,66 @@ fn burst_of_any_mount_count_uses_every_drive_once() {
         );
         assert_eq!((drives.len(), model.tables.open_segments.len()), (120, 12));
     }
+}
+
+/// Requests full stripes until one has to wait, and returns the grants.
+fn fill_backlogs(model: &mut Model) -> Vec<(GrantId, GrantedStripe)> {
+    let mut grants = Vec::new();
+    loop {
+        let request = model.build_request(BULK, 0);
+        let id = request.id;
+        let Ok(result) = model.send_request(request).try_recv() else {
+            model.report_event(BULK, id, GrantEvent::Retired);
+            return grants;
+        };
+        grants.push((id, result.unwrap()));
+    }
+}
+
+/// K501. A segment that stalls is replaced, and overlaps its replacements once it has recovered.
+#[test]
+fn backlog_of_each_drive_is_bounded_however_many_segments_share_it() {
+    let mut overlap_count = 0;
+    for seed in 0..20 {
+        let (mut model, mut random) = (
+            Model::new(20, 6, 1000, seed),
+            ChaCha8Rng::seed_from_u64(seed),
+        );
+        for _ in 0..6 {
+            let (mut drive_cell_counts, mut segment_drives) = (BTreeMap::new(), BTreeSet::new());
+            let grants = fill_backlogs(&mut model);
+            for layout in grants.iter().map(|(_, stripe)| &stripe.layout) {
+                for drive in layout.list_drives() {
+                    *drive_cell_counts.entry(drive).or_insert(0) += 1;
+                    segment_drives.insert((layout.id, drive));
+                }
+            }
+            // A segment that opens during the burst can add one backlog of four cells.
+            let max_cell_count = *drive_cell_counts.values().max().unwrap();
+            assert!(
+                max_cell_count <= 8,
+                "seed {seed}: max_cell_count={max_cell_count}"
+            );
+            overlap_count += usize::from(segment_drives.len() > drive_cell_counts.len());
+
+            let stalled_segments = BTreeSet::from_iter(
+                (grants.iter().map(|(_, stripe)| stripe.layout.id))
+                    .filter(|_| random.random_bool(0.25)),
+            );
+            let (mut late_grants, prompt_grants): (Vec<_>, Vec<_>) = (grants.into_iter())
+                .partition(|(_, stripe)| stalled_segments.contains(&stripe.layout.id));
+            for (id, _) in prompt_grants {
+                model.report_event(BULK, id, GrantEvent::Durable);
+            }
+            model.advance_time(SECOND);
+            late_grants.extend(fill_backlogs(&mut model));
+            for (id, _) in late_grants {
+                model.report_event(BULK, id, GrantEvent::Durable);
+            }
+            model.advance_time(TICK);
+        }
+    }
+    assert!(overlap_count >= 10, "overlap_count={overlap_count}");
 }
 
 #[test]

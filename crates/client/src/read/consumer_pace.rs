@@ -32,6 +32,10 @@ const MIN_WINDOW_CELL_COUNT: u64 = 2;
 /// The window of a stream that is not paced holds what it has achieved in this time. So the drives' queues
 /// stay about that long, however many mounts read.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
+/// The window of a paced stream starts at this time, and grows to `MAX_READ_SLACK` by `PACED_WINDOW_GROWTH`
+/// of the stream's age. A job whose readers all start at once then adds only that fraction to its pace.
+const INITIAL_PACED_WINDOW: Duration = Duration::from_secs(1);
+const PACED_WINDOW_GROWTH: f64 = 0.2;
 /// The first replies of a restore understate its rate, and idle drives have served most of it after this time.
 const RAMP_SECONDS: f64 = 0.5;
 /// A longer gap between two reads interrupts the stream, and says nothing about its pace.
@@ -87,6 +91,10 @@ impl ConsumerPace {
         self.activity_time = Some(Instant::now());
     }
 
+    fn get_age(&self) -> Duration {
+        (self.start_time).map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
     fn is_paced(&self) -> bool {
         self.pause_fraction.get_rate() > Some(MIN_PAUSE_FRACTION)
     }
@@ -109,7 +117,8 @@ impl ConsumerPace {
         };
         let achieved_rate = self.achieved_rate.get_rate().unwrap_or(f64::INFINITY);
         let duration = match self.is_paced() {
-            true => MAX_READ_SLACK,
+            true => MAX_READ_SLACK
+                .min(INITIAL_PACED_WINDOW + self.get_age().mul_f64(PACED_WINDOW_GROWTH)),
             false => MAX_QUEUE_TIME,
         };
         window_bytes
@@ -120,9 +129,7 @@ impl ConsumerPace {
 
     /// Returns the time in which the application consumes `length_bytes`.
     pub fn estimate_time(&self, length_bytes: u64) -> Duration {
-        let age = self
-            .start_time
-            .map_or(0.0, |time| time.elapsed().as_secs_f64());
+        let age = self.get_age().as_secs_f64();
         let max_seconds = age * (age / RAMP_SECONDS).max(1.0);
         let achieved_seconds = (self.achieved_rate.get_rate())
             .map_or(0.0, |rate| (length_bytes as f64 / rate).min(max_seconds));
@@ -201,6 +208,19 @@ mod tests {
             cell_counts.push(pace.limit_window(u64::MAX, CELL_BYTES) / CELL_BYTES);
         }
         assert_eq!(cell_counts, [64, 3, 64]);
+    }
+
+    /// K421.
+    #[tokio::test(start_paused = true)]
+    async fn window_of_a_paced_stream_grows_with_its_age() {
+        let (mut pace, mut cell_counts) = (ConsumerPace::default(), Vec::new());
+        for repeat_count in [1, 2, 4, 8] {
+            for _ in 0..repeat_count {
+                read_cells(&mut pace, 125, 0).await;
+            }
+            cell_counts.push(pace.limit_window(u64::MAX, CELL_BYTES) / CELL_BYTES);
+        }
+        assert_eq!(cell_counts, [12, 20, 32, 32]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -26,6 +26,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [One file on all mounts](hot-files.md)
 - [TTLs in the kernel](kernel-ttls.md)
 - [Sharing drives and shards among users](fair-sharing.md)
+- [Who gets scarce space](space-sharing.md)
 - [A decode waited 1.5 s although a healthy column was unused](decode-waits-behind-slow-spare.md)
 - [Sealed trees](sealed-trees.md)
 

@@ -52,6 +52,8 @@ T16 is missed twice: by the slowest reader beside samples, and by the checkpoint
 
 ## Space
 
+[space-sharing.md](space-sharing.md) has the later solution.
+
 On a cluster that is 85% full, users also share the cleaner. In the first run of T13 (3efab005, aged `model-small`, idle host), no segment was writable within a minute, and checkpoints then waited up to 79 s for space.
 The first guess was that the competitor's writes take all segments. That is the smaller of two causes.
 

@@ -21,7 +21,7 @@ A checkpoint has up to 17 serial commits. Since a commit needs four voters, two 
 | One chunk between commits | 564 ms | 2.57 s | 79 |
 | Turns and pauses | 123 ms | 2.03 s | 309 |
 
-Zone resets take the same turns. Their gain was not measured, nor was a shard of 16 million files.
+The reads of a snapshot that a leader sends take [the same turns](bugs/K501-checkpoint-beside-a-failing-leader.md), and so do zone resets. The resets' gain was not measured, nor was a shard of 16 million files.
 
 A periodic digest runs on all voters at once, so it sleeps as long as it computes, and its period is random between half and all of a day. A digest after a restart is not paced, because the shard or a rolling restart waits for it.
 

@@ -98,7 +98,7 @@ A test pauses the leader and cuts off each follower in turn, both at the barrier
 | Instead of all followers, only the successor is checked, once it is known | 1.63 s | 2.13 s |
 
 **K430 stays open**, and its test is ignored. In the slow checkpoint that was traced, the cut-off node was not the successor. Its relay appeared while appends were in transit, so those failed and left gaps.
-The stripes behind them are now hedged after 0.12 s, but a few others waited 0.63 s for one drive, without a known fault. Why, and why only after the rebase, was not found.
+The stripes behind them are now hedged after 0.12 s, but a few others waited 0.63 s for one drive, without a known fault. That drive was probably [shared by several segments](bugs/K501-checkpoint-beside-a-failing-leader.md).
 Not tried: repeating a failed cell through the new relay, which would leave no gap, but keeps the encoded cells in memory until they are durable.
 
 ## 200 checkpoints with real processes

@@ -28,7 +28,20 @@ A window is also keyed by its zone's allocation, so a new mount is safe beside a
 
 ## Cost
 
-Two more cases seal a segment with its tail: a restart while a granted stripe reaches none of the other columns, and a change of the shard's leader while a column's node is down, as when the leader's own node restarts. The effect on the main job is not measured.
+Two more cases seal a segment with its tail: a restart while a granted stripe reaches none of the other columns, and a change of the shard's leader while a column's node is down, as when the leader's own node restarts.
+
+A change of leader alone seals nothing. The table has the restart of the leader's node, on 4bff1de1 with and without the rule:
+`shinglefs-sim main-job --background-mounts 0 --shards 1 --checkpoints 16 --interval 10 --fault kill --fault-count 1 --fault-target shard-leader --seed 2`. That cluster is not aged.
+
+| | Without the rule | With it |
+|---|---|---|
+| The eight checkpoints with a kill: mean; worst | 861; 1,102 ms | 880; 1,100 ms |
+| The other eight: mean | 601 ms | 595 ms |
+| Segments that the rule seals, for each kill | 0 | 5.4, with tails of 2.2 segments and 3.1 segments of written stripes |
+| Writable segments at the end, of 768 | 661 | 656 |
+
+So a checkpoint pays nothing measurable. Each such restart strands 0.3% of a cluster with 64 zones on each drive, until the data is deleted or the cleaner copies it. Drives of 20 TB have over a thousand times as many zones.
+The cost stays: a safe resumption needs a bound on the previous leader's grants, and logging one would add commits to every burst.
 
 ## Tests
 

@@ -60,7 +60,8 @@ But in 72 checkpoints of *Partitions*, the mean was 1,219 ms with it and 1,218 w
 ## What remains
 
 - **K430.** An election takes 0.4 s, a search for a relay ends after 0.6 s, and the transfer on the other nodes then takes 0.65 to 0.8 s. Most such checkpoints take 1.2 to 1.45 s, so a few exceed 1.5 s.
-  The ignored test's worst was 1.51 s before the rebase onto b5df1abd. A mount checks its paths to the followers at most every 10 s, so a second failover within that time adds the search to the election.
+  On 4bff1de1 the ignored test passes with seeds 0 and 2, and fails with 1, 3 and 4: four of 40 checkpoints exceed 1.5 s, and the worst takes 1.68 s.
+  A mount checks its paths to the followers at most every 10 s, so a second failover within that time adds the search to the election.
 - The pause of 2.6 s at full size was on a machine with 76% steal, and the 25 handovers without a fault were on such machines. Neither was reproduced or changed.
 - A leader whose metadata drive has failed refuses calls at once, but its followers still wait for its lease, 0.36 s. Not tried: a handover from a replica that has stopped.
 - A new leader's fences on its silent predecessor hold their drives for 0.2 s. Not tried: avoiding that node from the start of the term.

@@ -63,7 +63,7 @@ fn checkpoint_keeps_its_limit_if_the_delay_of_the_leader_jumps_by_a_lease() {
 
 /// Each follower in turn is cut off, so that one of them is the successor.
 #[test]
-#[ignore = "K430 is open: some of these checkpoints take up to 1.9 s"]
+#[ignore = "K430 is open: with some seeds, a checkpoint takes up to 1.7 s"]
 fn checkpoint_keeps_its_limit_if_the_successor_of_a_paused_leader_is_cut_off_from_the_mounts() {
     check_fault_sets(8, |index, group| {
         let mut followers = (group.voters.iter()).filter(|&&voter| Some(voter) != group.leader);

@@ -54,7 +54,9 @@ On this cluster the job alone already leaves 0 to 2 segments writable, so no hea
 | `samples,writes` | **3.00**, 1.58, 0.78, 0.76, 0.75, 0.67, 0.68, 0.67 | 2.3 MB/s |
 | The same with two faults in every second checkpoint, seed 5, on 6b43c657. Stopped after 440 s, at a load average above 500 | **3.98**, 3.74, 0.82, 3.10, 1.76, 2.02, 0.84 | |
 
-No slowest rank waited for space. The slow checkpoints are mostly the first ones, which waited for drives, probably because the competitor was not yet throttled. That is K550.
+With the change, no slowest rank waited for space. 25603602 then ran on the same cluster, as a release build and with `samples,writes`: 2.01, 2.70, 1.78, 4.48, **6.12** and 5.77 s, of which the last three waited 1.3 to 4.8 s for space.
+
+The slow checkpoints of the change are mostly the first ones, which waited for drives, probably because the competitor was not yet throttled. That is K550.
 
 ## Writers of one user
 

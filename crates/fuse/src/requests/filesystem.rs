@@ -229,6 +229,7 @@ impl FuseFilesystem {
                 let holders = &services.lock_holders;
                 let inherited_handles = holders.list_inherited_handles(&open, holder, &lock).await;
                 set_lock(
+                    &services.files,
                     &open,
                     lock,
                     is_blocking.then(|| services.dispatcher.wait_for_interrupt(id)),

@@ -342,6 +342,11 @@ impl Filesystem for FuseFilesystem {
                 if let Some(open) = open {
                     open.file.confirm_locks().await?;
                     open.check_size(attributes.size_bytes)?;
+                    if let InodeLock::HeldIfSeeking(reader) = inode_lock
+                        && open.mode.is_cached
+                    {
+                        open.cache.state.lock().record_end_reader(reader);
+                    }
                 } else if thread_id.is_some() {
                     services.files.check_fstat(thread, &mut attributes).await?;
                 }

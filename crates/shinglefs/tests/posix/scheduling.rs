@@ -167,7 +167,8 @@ pub fn growth_waits_for_preempted_read_at_end_of_file(workspace: &Workspace) -> 
     writer.write_all_at(b"one", 0)?;
     writer.sync_data()?;
     let (reader, size_bytes) = (workspace.open_cached(2, "a/log")?, AtomicU64::new(3));
-    wait_until("the growth waits while its reader has no CPU", || {
+    let mut wait_count = 0;
+    wait_until("consecutive growths wait for a starved reader", || {
         let read_to_end = || Ok(reader.read_at(&mut [0; 4096], 0).map(drop)?);
         let growth_duration = Mutex::new(Duration::ZERO);
         let grow_file = || {
@@ -179,7 +180,10 @@ pub fn growth_waits_for_preempted_read_at_end_of_file(workspace: &Workspace) -> 
             Ok(())
         };
         call_after_late_reply(&workspace.mounts[2], read_to_end, read_to_end, grow_file)??;
-        Ok(growth_duration.into_inner()? > STARVATION_DURATION / 2)
+        // A single one can also be slow because a thread of the mount is on the occupied CPU.
+        let has_waited = growth_duration.into_inner()? > STARVATION_DURATION / 2;
+        wait_count = if has_waited { wait_count + 1 } else { 0 };
+        Ok(wait_count == 3)
     })
 }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shinglefs_protocol::drive::{IoClass, URGENT_READ_SLACK};
+use shinglefs_protocol::drive::IoClass;
 use shinglefs_protocol::share::Requester;
 use tokio::time::Instant;
 
@@ -78,8 +78,8 @@ pub(crate) fn list_demands(queues: &[VecDeque<Job>; CLASS_COUNT], now: Instant) 
             let (queue_time, slack) = match job {
                 Job::Read(read) => {
                     if class == IoClass::Read as usize {
-                        let is_prefetch = read.slack >= URGENT_READ_SLACK;
-                        demand.has_urgent_read |= read.is_urgent(now);
+                        let is_prefetch = !read.is_urgent();
+                        demand.has_urgent_read |= read.is_urgent();
                         demand.has_prefetch |= is_prefetch;
                         demand.has_late_prefetch |= is_prefetch && read.deadline < now;
                     }

@@ -5,7 +5,7 @@
 //! a restore. Its reads have a higher weight than the user's others, and go first when they are due.
 //!
 //! Invariants:
-//! - No read overtakes a burst because of its weight, since it would use up the burst's allowance.
+//! - A burst serves only urgent reads, however late they are, and ignores their weights.
 //! - The backlog gets its share by weight of the transfers that no burst takes.
 
 use std::time::Duration;
@@ -36,6 +36,7 @@ impl ReadOrder {
         is_burst: bool,
         now: Instant,
     ) -> Option<&'a ReadJob> {
+        let reads = reads.filter(move |read| !is_burst || read.is_urgent());
         let first = reads.clone().next()?;
         let list_until = |time| reads.clone().take_while(move |read| read.deadline <= time);
         let find_heavier_read = |read: &'a ReadJob| {

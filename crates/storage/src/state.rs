@@ -27,9 +27,6 @@ pub(crate) const MAX_QUEUE_LENGTH: usize = 8192;
 /// A full class still takes this many jobs of each other owner, up to twice its limit.
 const MIN_OWNER_QUEUE_LENGTH: usize = 128;
 
-/// An urgent read that is this late is part of a backlog, not of a burst.
-const MAX_URGENT_READ_LATENESS: Duration = Duration::from_millis(800);
-
 pub(crate) type Reply<T> = oneshot::Sender<Result<T>>;
 
 pub(crate) struct ReadJob {
@@ -47,8 +44,8 @@ pub(crate) struct ReadJob {
 }
 
 impl ReadJob {
-    pub fn is_urgent(&self, now: Instant) -> bool {
-        self.slack < URGENT_READ_SLACK && now < self.deadline + MAX_URGENT_READ_LATENESS
+    pub fn is_urgent(&self) -> bool {
+        self.slack < URGENT_READ_SLACK
     }
 }
 
@@ -269,21 +266,6 @@ impl DriveState {
             |job: &&Job| matches!(job, Job::Read(other) if other.deadline > read.deadline);
         let later_count = queue.iter().rev().take_while(is_later).count();
         queue.insert(queue.len() - later_count, Job::Read(read));
-    }
-
-    /// Returns whether the next read in a turn of `owner` is urgent. If `is_promoted`, an urgent read
-    /// moves there first.
-    pub fn find_urgent_read(&mut self, owner: Owner, is_promoted: bool, now: Instant) -> bool {
-        let queue = &mut self.queues[IoClass::Read as usize];
-        let is_urgent = |job: &Job| matches!(job, Job::Read(read) if read.is_urgent(now));
-        if is_promoted
-            && let Some(job) = (queue.iter())
-                .position(|job| job.is_in_turn(owner) && is_urgent(job))
-                .and_then(|index| queue.remove(index))
-        {
-            queue.push_front(job);
-        }
-        (queue.iter().find(|job| job.is_in_turn(owner))).is_some_and(is_urgent)
     }
 
     /// Queues a finish or a reset, which belongs to the system.

@@ -113,14 +113,8 @@ impl Worker {
                 Decision::Idle(Some(deadline)) => drop(timeout_at(deadline, job_queued).await),
                 Decision::Serve(turn) => {
                     let (class, owner) = (turn.class, turn.owner());
-                    let is_urgent = {
-                        let mut state = shared.state.lock();
-                        state.load.start_batch(start);
-                        let is_promoted =
-                            (self.scheduler).allows_burst(owner, BurstKind::UrgentReads, start);
-                        class == IoClass::Read && state.find_urgent_read(owner, is_promoted, start)
-                    };
-                    let direction = self.execute_batch(&turn, start).await;
+                    shared.state.lock().load.start_batch(start);
+                    let (direction, is_urgent) = self.execute_batch(&turn, start).await;
                     let now = Instant::now();
                     tracing::trace!(drive = ?shared.label.drive, ?class, elapsed = ?(now - start), "served a batch");
                     self.scheduler
@@ -142,7 +136,8 @@ impl Worker {
         self.shared.state.lock().load.record_probe(start.elapsed());
     }
 
-    async fn execute_batch(&mut self, turn: &Turn, start: Instant) -> Direction {
+    /// Also returns whether the batch was a burst of reads, or had an urgent read of the turn's owner.
+    async fn execute_batch(&mut self, turn: &Turn, start: Instant) -> (Direction, bool) {
         let (class, owner) = (turn.class, turn.owner());
         if self.slow_failure_expiry <= Instant::now() {
             self.slow_failures.clear();
@@ -163,8 +158,11 @@ impl Worker {
         }
         if transfers.is_empty() {
             self.execute_mutations(class, owner, start).await;
-            return Direction::Write;
+            return (Direction::Write, false);
         }
+        let is_urgent = turn.is_burst
+            || (transfers.iter().flat_map(|(_, reads)| reads))
+                .any(|read| read.is_urgent() && get_uid(read.owner) == get_uid(owner));
         // The slices of several transfers would alternate, with a seek each.
         let is_sliced = transfers.len() == 1;
         let commands = transfers
@@ -176,7 +174,7 @@ impl Worker {
                 .await;
             self.answer_reads(class, range, reads, result).await;
         }
-        Direction::Read
+        (Direction::Read, is_urgent)
     }
 
     fn record_transfer(

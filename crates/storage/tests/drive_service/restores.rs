@@ -82,20 +82,27 @@ async fn repeat_appends(fixture: &Fixture, location: ColumnLocation) -> Infallib
 async fn measure_restore(delay: Duration, cell_count: u32, has_churn: bool) -> Duration {
     let fixture = start_without_cache().await;
     let columns =
-        join_all([1, 2, 3].map(|allocation| fixture.write_column(allocation, 1000))).await;
+        join_all([1, 2, 3, 4].map(|allocation| fixture.write_column(allocation, 1000))).await;
     let restore = async {
         sleep(delay).await;
         let start = Instant::now();
-        let reads = (0..cell_count)
-            .map(|index| read_cell(&fixture, columns[0], index, IoClass::Read, Duration::ZERO));
+        let reads = (0..cell_count).map(|index| {
+            read_cell(
+                &fixture,
+                columns[index as usize % 2],
+                index / 2,
+                IoClass::Read,
+                Duration::ZERO,
+            )
+        });
         run_for_requester(create_requester(100), join_all(reads)).await;
         start.elapsed()
     };
     tokio::select! {
         duration = restore => duration,
-        never = repeat_reads(&fixture, columns[1], 15, IoClass::Read, PREFETCH_SLACK) => match never {},
-        never = repeat_reads(&fixture, columns[2], 2, IoClass::Clean, Duration::ZERO) => match never {},
-        never = repeat_appends(&fixture, fixture.bind_column(4)), if has_churn => match never {},
+        never = repeat_reads(&fixture, columns[2], 15, IoClass::Read, PREFETCH_SLACK) => match never {},
+        never = repeat_reads(&fixture, columns[3], 2, IoClass::Clean, Duration::ZERO) => match never {},
+        never = repeat_appends(&fixture, fixture.bind_column(5)), if has_churn => match never {},
     }
 }
 
@@ -112,6 +119,13 @@ async fn restore_gets_the_whole_drive_beside_late_prefetches_cleaning_and_churn(
             );
         }
     }
+}
+
+/// K500. The burst covers 15 cells in 0.8 s, and the other ten get at least 15% of the drive.
+#[tokio::test(start_paused = true)]
+async fn late_reads_of_a_restore_get_each_allowance_that_returns() {
+    let duration = measure_restore(Duration::from_secs(1), 2 * RESTORE_CELL_COUNT + 5, true).await;
+    assert!(duration < Duration::from_millis(4500), "{duration:?}");
 }
 
 #[tokio::test(start_paused = true)]

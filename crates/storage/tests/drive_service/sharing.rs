@@ -148,6 +148,19 @@ async fn drive_time_follows_weights_whatever_the_size_and_number_of_reads() {
     }
 }
 
+/// K701. The second user's reads wait for seconds, so a burst would serve its newest ones first.
+#[tokio::test(start_paused = true)]
+async fn backlog_of_reads_gets_no_more_than_its_weight() {
+    let (fixture, columns) = start_with_columns(0).await;
+    let latency = Cell::default();
+    let shares = tokio::select! {
+        _ = read_samples(&fixture, create_user(1, 400), columns[0], (6, 1), &latency) => unreachable!(),
+        _ = read_samples(&fixture, create_user(2, 100), columns[1], (SAMPLE_COUNT, 1), &latency) => unreachable!(),
+        shares = measure_shares(&fixture) => shares,
+    };
+    assert!((shares[0] - 0.8).abs() < 0.02, "{shares:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn reader_gets_half_of_the_drive_beside_a_writer() {
     for class in [IoClass::Bulk, IoClass::Write] {

@@ -1,17 +1,21 @@
 //! Sends reads to drives, and feeds their outcomes into the estimates of the drives' delays.
 
+mod read_windows;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shinglefs_protocol::drive::{GetDriveSpeed, ReadBlocks};
+use shinglefs_protocol::drive::{GetDriveSpeed, IoClass, ReadBlocks};
 use shinglefs_protocol::{BLOCK_SIZE_BYTES, DriveId, Error, NodeId, Result};
 use shinglefs_routing::ClusterClient;
-use shinglefs_rpc::LinkDirection;
+use shinglefs_rpc::{LinkDirection, get_requester};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::read_windows::ReadWindows;
 use crate::drive_delays::{Delay, DriveDelays, PendingRead};
 use crate::link_window::LinkWindow;
 
@@ -21,12 +25,15 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const UNAVAILABLE_DRIVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time of the largest transfer. A node answers a probe from memory, in far less.
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A drive whose reads are this late has a backlog. That is longer than a burst of writes.
+const MIN_BACKLOG_DELAY: Duration = Duration::from_millis(1500);
 
 pub(crate) struct DriveCaller {
     pub(crate) cluster: ClusterClient,
     pub(crate) delays: Mutex<DriveDelays>,
     pub(crate) uplink: Arc<LinkWindow>,
     downlink: Arc<LinkWindow>,
+    read_windows: ReadWindows,
 }
 
 impl DriveCaller {
@@ -36,6 +43,7 @@ impl DriveCaller {
             downlink: LinkWindow::new(cluster.rpc().clone(), LinkDirection::Incoming),
             cluster,
             delays: Mutex::default(),
+            read_windows: ReadWindows::default(),
         }
     }
 
@@ -62,7 +70,10 @@ impl DriveCaller {
         let permit = (self.downlink.admit_transfer(length_bytes, length_bytes)).await;
         let (drive, start_time) = (request.location.drive, Instant::now());
         let deadline = start_time + request.slack;
-        let call = |timeout| self.call_drive_or_copy(request, column, timeout);
+        let call = async |timeout| {
+            let _permit = self.wait_for_read_window(request).await;
+            self.call_drive_or_copy(request, column, timeout).await
+        };
         let has_timed_out = self.delays.lock().has_timed_out(drive);
         let is_available = self.estimate_delay(drive) != Delay::Unavailable;
         let result = tokio::select! {
@@ -85,6 +96,31 @@ impl DriveCaller {
             _ => {}
         }
         result
+    }
+
+    /// Limits the reads that applications await from a healthy drive with a backlog. The wait counts as lateness.
+    async fn wait_for_read_window(&self, request: &ReadBlocks) -> Option<OwnedSemaphorePermit> {
+        let drive = request.location.drive;
+        let has_backlog = || {
+            !self.is_link_saturated()
+                && (Delay::Queued(MIN_BACKLOG_DELAY)..Delay::Slow)
+                    .contains(&self.estimate_delay(drive))
+        };
+        if request.class != IoClass::Read || !request.slack.is_zero() || !has_backlog() {
+            return None;
+        }
+        // The reads of a faulty drive must not time out one window after the other.
+        let wait_for_fault = async {
+            while self.estimate_delay(drive) < Delay::Slow {
+                sleep(MIN_BACKLOG_DELAY).await;
+            }
+        };
+        let uid = get_requester().map(|requester| requester.uid);
+        tokio::select! {
+            biased;
+            permit = self.read_windows.admit_read(drive, uid) => Some(permit),
+            () = wait_for_fault => None,
+        }
     }
 
     pub(crate) fn record_reply(&self, drive: DriveId) {

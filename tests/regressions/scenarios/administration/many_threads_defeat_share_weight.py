@@ -1,7 +1,6 @@
-# Possible violation: ^weights 4:1 and threads=
 # Bug: K701
-"""Two users read random blocks, with the weights 400 and 100. If the second has many threads, both
-get about the same rate. No fault is injected.
+"""Two users read random blocks, with the weights 400 and 100. The first gets the higher rate, also if
+the second has many threads. No fault is injected.
 
 With --control, both users have the same number of threads.
 """

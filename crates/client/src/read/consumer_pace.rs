@@ -11,7 +11,7 @@
 use std::num::NonZeroU16;
 use std::time::Duration;
 
-use shinglefs_protocol::drive::MAX_READ_SLACK;
+use shinglefs_protocol::drive::{MAX_READ_SLACK, URGENT_READ_SLACK};
 use shinglefs_protocol::share::Requester;
 use tokio::time::Instant;
 
@@ -36,6 +36,9 @@ const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 /// of the stream's age. A job whose readers all start at once then adds only that fraction to its pace.
 const INITIAL_PACED_WINDOW: Duration = Duration::from_secs(1);
 const PACED_WINDOW_GROWTH: f64 = 0.2;
+/// Exceeds `URGENT_READ_SLACK`, so paced streams leave their user's allowance for bursts to a restore.
+const MIN_PACED_SLACK: Duration = Duration::from_millis(300);
+const _: () = assert!(MIN_PACED_SLACK.as_millis() > URGENT_READ_SLACK.as_millis());
 /// The first replies of a restore understate its rate, and idle drives have served most of it after this time.
 const RAMP_SECONDS: f64 = 0.5;
 /// A longer gap between two reads interrupts the stream, and says nothing about its pace.
@@ -127,8 +130,17 @@ impl ConsumerPace {
             .min(share_bytes)
     }
 
+    /// Returns the slack of a prefetch that starts `distance_bytes` after the application's last read.
+    pub fn estimate_slack(&self, distance_bytes: u64) -> Duration {
+        let time = self.estimate_time(distance_bytes);
+        match self.is_paced() {
+            true => time.max(MIN_PACED_SLACK),
+            false => time,
+        }
+    }
+
     /// Returns the time in which the application consumes `length_bytes`.
-    pub fn estimate_time(&self, length_bytes: u64) -> Duration {
+    fn estimate_time(&self, length_bytes: u64) -> Duration {
         let age = self.get_age().as_secs_f64();
         let max_seconds = age * (age / RAMP_SECONDS).max(1.0);
         let achieved_seconds = (self.achieved_rate.get_rate())
@@ -231,6 +243,16 @@ mod tests {
             weights.push(pace.adjust_weight(USER).weight.get());
         }
         assert_eq!(weights, [100, 800, 800, 100]);
+    }
+
+    /// K500.
+    #[tokio::test(start_paused = true)]
+    async fn only_an_unpaced_stream_has_urgent_prefetches() {
+        for (idle_ms, is_urgent) in [(0, true), (120, false)] {
+            let mut pace = ConsumerPace::default();
+            read_cells(&mut pace, idle_ms, 10).await;
+            assert_eq!(pace.estimate_slack(0) < URGENT_READ_SLACK, is_urgent);
+        }
     }
 
     #[tokio::test(start_paused = true)]

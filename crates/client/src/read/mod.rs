@@ -506,7 +506,7 @@ impl OpenInode {
                     None => (reader.count_decode_sources(&cell, layout), cell.file_offset),
                 };
                 let distance_bytes = first_use_offset.saturating_sub(requested_end);
-                let slack = self.consumer_pace.lock().estimate_time(distance_bytes);
+                let slack = self.consumer_pace.lock().estimate_slack(distance_bytes);
                 if !cache.prefetch(self.id, &cell, source_count, |extent| fetch(extent, slack)) {
                     return position;
                 }

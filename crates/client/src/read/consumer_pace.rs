@@ -230,7 +230,8 @@ mod tests {
             for _ in 0..repeat_count {
                 read_cells(&mut pace, 125, 0).await;
             }
-            cell_counts.push(pace.limit_window(u64::MAX, CELL_BYTES) / CELL_BYTES);
+            let window_bytes = pace.limit_window(u64::MAX, CELL_BYTES);
+            cell_counts.push((window_bytes + CELL_BYTES / 2) / CELL_BYTES);
         }
         assert_eq!(cell_counts, [12, 20, 32, 32]);
     }

@@ -1,6 +1,6 @@
 # Bug: K701
-"""Two users read random blocks, with the weights 400 and 100. The first gets the higher rate, also if
-the second has many threads. No fault is injected.
+"""Two users read random blocks, with the weights 400 and 100. The first gets the higher rate,
+also if the second has many threads. No fault is injected.
 
 With --control, both users have the same number of threads.
 """

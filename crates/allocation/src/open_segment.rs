@@ -327,7 +327,7 @@ impl OpenSegment {
             || self
                 .layout
                 .list_drives()
-                .any(|drive| placer.is_avoided(drive, stream));
+                .any(|drive| placer.impairs_open_segments(drive, stream));
         self.condition = if is_impaired {
             Condition::Impaired
         } else {

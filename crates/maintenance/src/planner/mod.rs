@@ -26,7 +26,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::policy::cleaning::{
     MIN_SCORE_RATIO, MIN_URGENT_SCORE, compute_max_task_count, compute_shard_task_limit,
-    compute_task_count,
+    compute_task_count, compute_victim_task_limit,
 };
 use crate::policy::rebalance::select_move;
 use crate::policy::repair::{ColumnFaults, Repair, select_repair};
@@ -532,10 +532,11 @@ impl Planner {
             comparable_count + 1,
         )
         .min(task_limit);
-        while self.tasks.count_tasks(TaskKind::Cleaning) < task_count
-            && let Some((_, segment)) =
-                (self.survey.victims).pop_front_if(|victim| victim.0 >= min_score)
-        {
+        while let Some((_, segment)) = self.survey.victims.pop_front_if(|&mut (score, _)| {
+            score >= min_score
+                && self.tasks.count_tasks(TaskKind::Cleaning)
+                    < compute_victim_task_limit(score, task_count)
+        }) {
             self.start_copy(TaskKind::Cleaning, segment, IoClass::Clean);
         }
     }

@@ -458,6 +458,10 @@ impl Planner {
             && let Some(inode) = self.fragmented_inodes.pop_front()
             && let Some(node) = self.select_worker()
         {
+            // The file may have been cloned since the survey.
+            if self.leader.has_shared_bytes(inode) {
+                continue;
+            }
             let cluster = self.cluster.clone();
             let task = async move {
                 task::call_worker(&cluster, node, DefragmentFile { inode }, Duration::ZERO).await

@@ -78,7 +78,8 @@ impl Worker {
             let cell_bytes = self.cluster.get_map().parameters.max_cell_payload_bytes();
             long_lived = take_long_lived_extents(&mut extents, cell_bytes);
         }
-        let mut destinations = Destinations::default();
+        // The pieces keep their segments open for the moves of later clones.
+        let (mut destinations, mut pieces) = (Destinations::default(), Vec::new());
         for (extents, generation) in [(long_lived, OLDEST_GENERATION), (extents, generation)] {
             let extents = Vec::from_iter(extents.iter().map(|live| (live.inode, live.extent)));
             let copy = self.create_copy(
@@ -88,10 +89,11 @@ impl Worker {
                 generation,
                 class,
             );
-            copy.copy_extents(&extents, &mut destinations).await?;
+            pieces.extend(copy.copy_extents(&extents, &mut destinations).await?);
         }
         self.move_remaining_extents(layout.id, &destinations)
             .await?;
+        drop(pieces);
         match find_segment(&self.cluster, layout.id).await? {
             Some(segment) if is_complete && !segment.is_retained() => Err(Error::Unavailable {
                 reason: format!(
@@ -174,24 +176,24 @@ impl Worker {
 }
 
 impl Copy<'_> {
-    /// Adds the copies of `extents` to `destinations`, and moves the references to them.
+    /// Adds the copies of `extents` to `destinations`, and moves the references to them. Their segments
+    /// accept further moves while the returned pieces exist.
     async fn copy_extents(
         &self,
         extents: &[(InodeId, Extent)],
         destinations: &mut Destinations,
-    ) -> Result<()> {
-        if !extents.is_empty() {
-            // The pieces keep their segments open until the commit has ended.
-            let pieces = self.copy_windows(extents).await?;
-            let written = Destinations::from_pieces(&pieces);
-            (self
-                .worker
-                .commit_moves(self.shard, self.references, &written))
-            .await?;
-            tracing::trace!(shard = %self.shard, "copy committed");
-            destinations.append_map(written);
+    ) -> Result<Vec<(Fragment, WrittenPiece)>> {
+        if extents.is_empty() {
+            return Ok(Vec::new());
         }
-        Ok(())
+        let pieces = self.copy_windows(extents).await?;
+        let written = Destinations::from_pieces(&pieces);
+        (self.worker)
+            .commit_moves(self.shard, self.references, &written)
+            .await?;
+        tracing::trace!(shard = %self.shard, "copy committed");
+        destinations.append_map(written);
+        Ok(pieces)
     }
 
     async fn copy_windows(

@@ -27,6 +27,7 @@ use shinglefs_protocol::{
     SegmentId, ShardId,
 };
 use shinglefs_segment::{SegmentWriter, WrittenPiece};
+use tokio::sync::SemaphorePermit;
 
 use super::destination::reserve_destination;
 use super::moves::Destinations;
@@ -42,6 +43,8 @@ use crate::query::{find_segment, list_live_extents, query_shard, run_with_timeou
 /// Bytes in memory per byte of a window: its payload, the blocks being read, and the previous window,
 /// which is being written.
 const MEMORY_FACTOR: usize = 3;
+/// A copy holds this many windows at once, among which [`MEMORY_FACTOR`] is divided.
+const HELD_WINDOW_COUNT: usize = 2;
 /// A victim with more extents takes several tasks.
 const MAX_TASK_EXTENT_COUNT: usize = 1 << 19;
 const READ_CONCURRENCY: usize = 8;
@@ -56,6 +59,13 @@ struct Copy<'a> {
     shard: ShardId,
     generation: u8,
     class: IoClass,
+}
+
+/// The data of consecutive extents of a victim, in file order.
+struct Window<'a> {
+    fragments: Vec<(Fragment, Bytes)>,
+    /// For the bytes beyond the copy's own share of the node's memory.
+    borrowed_memory: Option<SemaphorePermit<'a>>,
 }
 
 impl Worker {
@@ -105,7 +115,7 @@ impl Worker {
         }
     }
 
-    /// Returns the most live bytes that one copy reads before it writes them.
+    /// Returns the live bytes that a copy can read before it writes them, however many others run.
     fn compute_window_bytes(&self) -> usize {
         let map = self.cluster.get_map();
         let copy_count = compute_worker_copy_count(map.drives.len(), map.nodes.len());
@@ -202,10 +212,7 @@ impl Copy<'_> {
     ) -> Result<Vec<(Fragment, WrittenPiece)>> {
         let parameters = self.worker.cluster.get_map().parameters;
         let window_bytes = self.worker.compute_window_bytes();
-        let total_bytes: usize = extents
-            .iter()
-            .map(|(_, extent)| extent.length_bytes as usize)
-            .sum();
+        let total_bytes = sum_extent_bytes(extents);
         let memory_bytes = MEMORY_FACTOR * total_bytes.min(window_bytes);
         let _permit = self.worker.copy_memory.reserve_bytes(memory_bytes).await;
         let victim = self
@@ -227,8 +234,8 @@ impl Copy<'_> {
         let mut written = Vec::new();
         let mut packer = StripePacker::default();
         let mut next_window = self.read_window(&mut extents, window_bytes).await?;
-        while let Some(fragments) = next_window {
-            for (fragment, data) in fragments {
+        while let Some(window) = next_window {
+            for (fragment, data) in window.fragments {
                 packer.push_fragment(fragment, data);
             }
             let cell_bytes = parameters.max_cell_payload_bytes();
@@ -246,21 +253,28 @@ impl Copy<'_> {
             let pieces;
             (pieces, next_window) =
                 try_join(write, self.read_window(&mut extents, window_bytes)).await?;
+            drop(window.borrowed_memory);
             tracing::trace!(shard = %self.shard, "copy window written");
             written.extend(pieces);
         }
         Ok(written)
     }
 
-    /// Removes about `window_bytes` from the front of `extents`, and returns their data in file order.
+    /// Removes about `min_bytes` from the front of `extents`, or more if the node has unused memory, and reads them.
+    ///
+    /// Each window waits for the busiest of its drives, so fewer and longer ones are faster.
     async fn read_window(
         &self,
         extents: &mut &[(InodeId, Extent)],
-        window_bytes: usize,
-    ) -> Result<Option<Vec<(Fragment, Bytes)>>> {
+        min_bytes: usize,
+    ) -> Result<Option<Window<'_>>> {
         if extents.is_empty() {
             return Ok(None);
         }
+        let excess_bytes = sum_extent_bytes(extents).saturating_sub(min_bytes);
+        let (borrowed_bytes, borrowed_memory) = (self.worker.copy_memory)
+            .borrow_bytes(excess_bytes * MEMORY_FACTOR / HELD_WINDOW_COUNT);
+        let window_bytes = min_bytes + borrowed_bytes * HELD_WINDOW_COUNT / MEMORY_FACTOR;
         let mut length_bytes = 0;
         let last_index = extents.iter().position(|(_, extent)| {
             length_bytes += extent.length_bytes as usize;
@@ -281,7 +295,10 @@ impl Copy<'_> {
             .await?;
         tracing::trace!(shard = %self.shard, "copy window read");
         fragments.sort_by_key(|(fragment, _)| (fragment.inode, fragment.extent.file_offset));
-        Ok(Some(fragments))
+        Ok(Some(Window {
+            fragments,
+            borrowed_memory,
+        }))
     }
 
     async fn read_run(&self, run: ColumnRun) -> Result<Vec<(Fragment, Bytes)>> {
@@ -360,6 +377,13 @@ impl Copy<'_> {
             .filter_map(|(source, piece)| Some((source?, piece)))
             .collect())
     }
+}
+
+fn sum_extent_bytes(extents: &[(InodeId, Extent)]) -> usize {
+    (extents
+        .iter()
+        .map(|(_, extent)| extent.length_bytes as usize))
+    .sum()
 }
 
 /// Returns the readable and the lost parts of `fragments`, which lie in `column`.

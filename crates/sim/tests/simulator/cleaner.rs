@@ -385,3 +385,22 @@ fn clone_during_a_copy_moves_to_a_full_destination() {
     let report = cluster.run_on_admin(Auditor::check_filesystem);
     assert_eq!(report.live_bytes as usize, length_bytes);
 }
+
+#[test]
+fn copies_use_the_memory_of_absent_copies() {
+    const ZONE_BYTES: usize = 256 << 10;
+    // Each of four copies has a window of one stripe, and a victim has 32 stripes.
+    let options = ClusterOptions {
+        data_drives_per_node: 20,
+        adjust_node_options: |options| options.maintenance.cleaner_memory_bytes = 3 * ZONE_BYTES,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = start_cluster_for_copies(options, ZONE_BYTES);
+    let lengths = [32 * ZONE_BYTES];
+    write_files(&mut cluster, &lengths);
+    let initial_count = cluster.observer.get_event_count("copy window read");
+    copy_two_segments(&mut cluster);
+    let window_count = cluster.observer.get_event_count("copy window read") - initial_count;
+    assert!(window_count <= 20, "window_count={window_count}");
+    verify_files(&mut cluster, &lengths);
+}

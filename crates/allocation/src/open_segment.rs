@@ -449,6 +449,7 @@ mod tests {
             term: 1,
             now,
             placer: Placer::new(random.clone()),
+            paced_demand: crate::PacedDemand::new(now),
             tasks: Vec::new(),
         };
         (context.placer).set_inputs(Arc::new(map), Arc::default(), now);

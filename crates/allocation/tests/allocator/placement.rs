@@ -414,3 +414,21 @@ fn survivor_segment_is_replaced_only_after_a_copy_has_found_its_drive_faulty() {
         assert_eq!(next_layout != layout, is_replaced, "{hedged_stream:?}");
     }
 }
+
+#[test]
+fn hedge_of_a_mount_borrows_no_survivor_tail_on_its_faulty_drive() {
+    let (mut model, survivor) = (Model::new(10, 1, 100, 1), Stream::Survivor(0));
+    let layout = model.grant_stripe(survivor, 0).1.layout;
+    let row = model.tables.open_segments.get_mut(&layout.id).unwrap();
+    row.committed_block_count = 1;
+    (model.reports.iter_mut()).for_each(|report| report.empty_zone_count = 0);
+    model.advance_time(TICK);
+    let hedge = GrantStripe {
+        lag: Some(Lag::Faulty(vec![layout.columns[0].drive])),
+        wait_duration: 3 * SECOND,
+        ..model.build_request(BULK, 0)
+    };
+    let pending = model.send_request(hedge);
+    model.advance_time(TICK);
+    assert!(pending.is_empty());
+}

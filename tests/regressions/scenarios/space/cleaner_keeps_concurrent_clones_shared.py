@@ -1,4 +1,3 @@
-# Possible violation: ^\d+ bytes of clones are stored twice;
 # Bug: K674
 """The cleaner keeps shared bytes shared, also those of a clone that is made during its task.
 

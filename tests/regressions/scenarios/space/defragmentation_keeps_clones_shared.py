@@ -42,7 +42,7 @@ def check_clone_space(cluster):
         time.sleep(5)
         live_bytes = cluster.get_json("fsck")["live_bytes"]
         log(f"live_bytes={live_bytes} expected_bytes={expected_bytes}")
-    if live_bytes > expected_bytes * 1.02:
+    if live_bytes > expected_bytes:
         return f"live_bytes rose from {expected_bytes} to {live_bytes} without a write or a fault"
 
 

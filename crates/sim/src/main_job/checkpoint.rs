@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 use shinglefs_client::{Access, Client, File, WritePosition};
@@ -13,6 +14,7 @@ use shinglefs_protocol::{InodeId, Result, ShardId};
 use shinglefs_rpc::run_for_requester;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
+use tokio::time::sleep;
 
 use super::MainJob;
 use super::competitor::JOB_USER;
@@ -27,6 +29,7 @@ use crate::{Cluster, NodeFault};
 pub(super) const LEAD_MS: u64 = 3000;
 pub(super) const RANK_BYTES: usize = 120_000_000_000 / 512 / SCALE;
 const WRITE_BYTES: usize = 1 << 20;
+const CELL_BYTES: usize = (8 << 20) / SCALE;
 const MAX_DURATION_MS: u64 = 300_000;
 const PARENT_NAME: &str = "checkpoints";
 /// Older checkpoints are removed.
@@ -191,6 +194,18 @@ impl Rank {
         client.rename_entry(rename).await
     }
 
+    async fn write_data(&self, file: &File, offset: u64, data: &[u8]) -> Result<()> {
+        let pause = Duration::from_millis(self.options.write_pause_ms);
+        if pause.is_zero() {
+            return file.write(WritePosition::At(offset), data).await;
+        }
+        for (offset, cell) in (offset..).step_by(CELL_BYTES).zip(data.chunks(CELL_BYTES)) {
+            file.write(WritePosition::At(offset), cell).await?;
+            sleep(pause).await;
+        }
+        Ok(())
+    }
+
     async fn save_files(&self, number: usize) -> Result<[u64; 4]> {
         let mut times_ms = [0; 4];
         for id in self.list_files(number) {
@@ -198,7 +213,7 @@ impl Rank {
             let file = self.create_file(directory, id).await?;
             times_ms[0] = self.observer.get_time_ms();
             for (offset, data) in generate_transfers(id, 0..self.get_file_bytes()) {
-                file.write(WritePosition::At(offset), &data).await?;
+                self.write_data(&file, offset, &data).await?;
             }
             times_ms[1] = self.observer.get_time_ms();
             file.sync_data().await?;

@@ -67,6 +67,10 @@ pub struct MainJobOptions {
     /// The length of a rank's reads, after scaling.
     #[arg(long = "read-size", default_value = "1048576")]
     pub read_bytes: std::num::NonZeroUsize,
+    /// Makes a rank write in calls of a cell, and pause this long after each, so that a mount's ranks
+    /// interleave as they do at true sizes. With 0, they write 1 MiB at once and one after another.
+    #[arg(long, default_value_t = 0)]
+    pub write_pause_ms: u64,
     /// Deletes the previous checkpoint during each save, instead of keeping three.
     #[arg(long = "delete-during-save")]
     pub deletes_during_save: bool,

@@ -25,5 +25,5 @@ pub use neighbors::NeighborReader;
 pub use reader::SegmentReader;
 pub use shinglefs_session::{WaitGuard, WaitLog};
 pub use stripe_read::StripeRead;
-pub use writer::SegmentWriter;
+pub use writer::{SegmentWriter, SendPermit};
 pub use written::WrittenPiece;

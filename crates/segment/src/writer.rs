@@ -68,6 +68,13 @@ struct Inner {
 
 type StreamEntry = (Arc<GrantClient>, Arc<Semaphore>);
 
+/// The turn of one write among the unsent stripes of its stream.
+pub struct SendPermit {
+    shard: ShardId,
+    stream: Stream,
+    permit: OwnedSemaphorePermit,
+}
+
 impl SegmentWriter {
     pub fn new(sessions: Sessions) -> Self {
         Self::with_reader(&SegmentReader::new(sessions.cluster().clone()), sessions)
@@ -99,13 +106,40 @@ impl SegmentWriter {
         class: IoClass,
         pieces: Vec<Bytes>,
     ) -> Result<Vec<WrittenPiece>> {
+        let permit = self.acquire_send_permit(shard, stream, &pieces).await;
+        self.write_with_permit(permit, class, pieces).await
+    }
+
+    /// Waits until `pieces` may be sent. Calls return in their order.
+    pub async fn acquire_send_permit(
+        &self,
+        shard: ShardId,
+        stream: Stream,
+        pieces: &[Bytes],
+    ) -> SendPermit {
+        let permit_count = count_bytes(pieces).min(self.0.parameters.max_stripe_payload_bytes());
+        let (_, send_permits) = self.get_stream(shard, stream);
+        let permit = send_permits.acquire_many_owned(permit_count as u32).await;
+        SendPermit {
+            shard,
+            stream,
+            permit: permit.expect("the semaphore is never closed"),
+        }
+    }
+
+    /// Like [`Self::write_pieces`], with the `permit` for `pieces`.
+    pub async fn write_with_permit(
+        &self,
+        SendPermit {
+            shard,
+            stream,
+            permit,
+        }: SendPermit,
+        class: IoClass,
+        pieces: Vec<Bytes>,
+    ) -> Result<Vec<WrittenPiece>> {
         let (grants, send_permits) = self.get_stream(shard, stream);
         let (length_bytes, parameters) = (count_bytes(&pieces), self.0.parameters);
-        let permit_count = length_bytes.min(parameters.max_stripe_payload_bytes());
-        let send_permit = send_permits
-            .clone()
-            .acquire_many_owned(permit_count as u32)
-            .await;
         let meter = self.0.bursts.lock().entry(stream).or_default().clone();
         let (burst, _burst_guard) =
             meter.start_write(length_bytes, parameters.max_stripe_payload_bytes());
@@ -125,7 +159,7 @@ impl SegmentWriter {
             },
             start_time: Instant::now(),
         };
-        let first_copy = NextCopy::First(send_permit.expect("the semaphore is never closed"));
+        let first_copy = NextCopy::First(permit);
         let written = write.write_buffers(pieces.clone(), first_copy, 0).await?;
         let mut offset = 0;
         let slice_next = |piece: &Bytes| {

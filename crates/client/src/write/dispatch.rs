@@ -11,6 +11,7 @@ use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{InodeId, MAX_DATA_COLUMN_COUNT};
 use tokio::time::Instant;
 
+use super::bulk_order::BulkOrder;
 use super::file_state::FileState;
 use super::packing::plan_stripe;
 
@@ -137,6 +138,7 @@ pub(super) fn take_batches(
     dirty_inodes: impl Iterator<Item = InodeId>,
     batch_counts: &mut BatchCounts,
     delay: &mut BatchDelay,
+    order: &mut BulkOrder,
     is_stalled: bool,
     parameters: &ClusterParameters,
 ) -> Vec<Batch> {
@@ -162,16 +164,22 @@ pub(super) fn take_batches(
         }
     }
 
+    order.retain_files(|inode| {
+        (files.get(inode)).is_some_and(|file| count_bulk_bytes(file, parameters) > 0)
+    });
     let stripe_bytes = parameters.max_stripe_payload_bytes();
     let mut batches = Vec::new();
     for (queue, mut inodes) in queues {
-        // Long runs of one file make fewer extents and larger reads.
-        inodes.sort_by_cached_key(|inode| {
-            (!is_due(&files[inode]), Reverse(files[inode].queued_bytes))
-        });
         let is_bulk = matches!(queue, Stream::Bulk(_));
+        // Long runs of one file make fewer extents and larger reads.
+        inodes.sort_by_cached_key(|&inode| {
+            let (file, is_due) = (&files[&inode], is_due(&files[&inode]));
+            let position =
+                (is_bulk && is_due).then(|| order.record_due_file(inode, file.queued_bytes));
+            (!is_due, position, Reverse(file.queued_bytes))
+        });
         let cell_bytes = parameters.max_cell_payload_bytes();
-        loop {
+        while !order.is_full(queue) {
             let queued_bytes: usize = inodes.iter().map(|inode| files[inode].queued_bytes).sum();
             let is_partial = queued_bytes < stripe_bytes;
             let file_count = inodes
@@ -223,6 +231,10 @@ pub(super) fn take_batches(
                     <= cell_bytes / SMALL_WRITE_DIVISOR
             {
                 batch.class = IoClass::SmallWrite;
+            }
+            if is_bulk {
+                let chunks = batch.chunks.iter().zip(&batch.pieces);
+                order.record_batch(queue, chunks.map(|(chunk, piece)| (chunk.0, piece.len())));
             }
             batches.push(batch);
         }

@@ -5,6 +5,7 @@
 //! - A file's writes commit in issue order, so a size never precedes its bytes.
 //! - Each accepted byte that is dropped enters the file's [`DroppedWrites`].
 
+mod bulk_order;
 mod copied_writes;
 mod dispatch;
 mod dropped_writes;

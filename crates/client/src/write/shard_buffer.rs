@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use parking_lot::Mutex;
 use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::file::{Attributes, CommitWrites, MAX_EXTENT_COUNT};
-use shinglefs_protocol::segment::Lifetime;
+use shinglefs_protocol::segment::{Lifetime, Stream};
 use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId, ShardId};
 use shinglefs_rpc::{get_requester, run_for_requester};
@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+use super::bulk_order::BulkOrder;
 use super::dispatch::{self, Batch, BatchCounts, BatchDelay, MAX_QUEUE_TIME, count_bulk_bytes};
 use super::file_state::FileState;
 use super::leases::ShardLeases;
@@ -46,8 +47,10 @@ pub(super) struct State {
     incomplete_inodes: BTreeSet<InodeId>,
     batch_counts: BatchCounts,
     delay: BatchDelay,
+    bulk_order: BulkOrder,
     commit_count: usize,
-    /// Bulk bytes that are queued, counted at the last dispatch and with each write since.
+    /// The queued bulk bytes that the last dispatch has left in queues that are not full, and those of each
+    /// write since.
     bulk_bytes: usize,
     records: RecordStore,
 }
@@ -106,6 +109,7 @@ impl ShardBuffer {
             incomplete_inodes: BTreeSet::new(),
             batch_counts: BatchCounts::new(),
             delay: BatchDelay::default(),
+            bulk_order: BulkOrder::default(),
             commit_count: 0,
             bulk_bytes: 0,
             records: context.records.clone(),
@@ -278,6 +282,7 @@ impl ShardBuffer {
             dirty_inodes,
             batch_counts,
             delay,
+            bulk_order,
             commit_count,
             ..
         } = state;
@@ -288,12 +293,15 @@ impl ShardBuffer {
             dirty_inodes.iter().copied(),
             batch_counts,
             delay,
+            bulk_order,
             is_stalled,
             parameters,
         );
         state.bulk_bytes = dirty_inodes
             .iter()
-            .map(|inode| count_bulk_bytes(&files[inode], parameters))
+            .map(|inode| &files[inode])
+            .filter(|file| !bulk_order.is_full(Stream::Bulk(file.lifetime)))
+            .map(|file| count_bulk_bytes(file, parameters))
             .sum();
         for (inode, _) in batches.iter().flat_map(|batch| &batch.chunks) {
             state.get_file(*inode).reference_count += 1;
@@ -302,11 +310,12 @@ impl ShardBuffer {
     }
 
     async fn write_batch(self: Arc<Self>, batch: Batch) {
-        let result = self
-            .context
-            .writer
-            .write_pieces(self.shard, batch.stream, batch.class, batch.pieces)
-            .await;
+        let writer = &self.context.writer;
+        let permit = (writer.acquire_send_permit(self.shard, batch.stream, &batch.pieces)).await;
+        if self.state.lock().bulk_order.finish_wait(batch.queue) {
+            self.changed.notify_one();
+        }
+        let result = (writer.write_with_permit(permit, batch.class, batch.pieces)).await;
         let mut result = result.map(Vec::into_iter);
         let mut state = self.state.lock();
         *state

@@ -15,6 +15,7 @@ mod dropped_writes;
 mod failover;
 mod fence_model;
 mod fixture;
+mod flush_order;
 mod isolated_nodes;
 mod leader_links;
 mod lease_model;

@@ -82,6 +82,8 @@ pub(crate) struct OpenSegment {
     min_seal_time: Instant,
     /// When the backlog last fell or was empty.
     progress_time: Instant,
+    /// Its drives are not expected to begin its backlog before this time.
+    start_time: Instant,
     /// When the segment was last available and writable.
     writable_time: Instant,
     /// A version of the map in which no column is unavailable.
@@ -110,6 +112,7 @@ impl OpenSegment {
             open_time: now,
             min_seal_time: now,
             progress_time: now,
+            start_time: now,
             writable_time: now,
             healthy_map_version: None,
             start_ids: None,
@@ -133,6 +136,24 @@ impl OpenSegment {
             .saturating_sub(self.durable_block_count)
     }
 
+    /// Estimates the time until the backlog is durable, for drives that write a block in `block_duration`.
+    ///
+    /// Drives report whole batches, so the backlog alone overstates that time by up to one of them. Only
+    /// that batch is assumed to progress without a report, which bounds the backlog of a stalled segment.
+    pub fn estimate_drain_duration(&self, block_duration: Duration, context: &Context) -> Duration {
+        let cell_block_count = context.placer.map.parameters.max_cell_block_count();
+        let batch_block_count = self.get_backlog().min(BATCH_CELL_COUNT * cell_block_count);
+        let batch_end_time =
+            self.progress_time.max(self.start_time) + block_duration * batch_block_count;
+        batch_end_time.saturating_duration_since(context.now)
+            + block_duration * (self.get_backlog() - batch_block_count)
+    }
+
+    /// Records that the drives cannot begin the backlog before `time`.
+    pub fn postpone_start(&mut self, time: Instant) {
+        self.start_time = self.start_time.max(time);
+    }
+
     pub fn get_free_bytes(&self, parameters: &ClusterParameters) -> u64 {
         u64::from(parameters.column_block_count() - self.granted_block_count) * self.get_row_bytes()
     }
@@ -147,10 +168,12 @@ impl OpenSegment {
     }
 
     /// Whether another segment on the same drives would compete with this one. A full segment keeps them
-    /// until its last batch, which leaves time to open the next.
-    pub fn occupies_drives(&self, cell_block_count: u32) -> bool {
+    /// until its last batch, which leaves time to open the next. In a bulk stream it does not, because the
+    /// start of its successor is postponed instead.
+    pub fn occupies_drives(&self, stream: Stream, cell_block_count: u32) -> bool {
         self.is_usable(Condition::Healthy)
-            || self.condition == Condition::Healthy
+            || !matches!(stream, Stream::Bulk(_))
+                && self.condition == Condition::Healthy
                 && self.get_backlog() > BATCH_CELL_COUNT * cell_block_count
     }
 

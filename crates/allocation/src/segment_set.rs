@@ -22,6 +22,14 @@ const BACKLOG_CELL_COUNT: u32 = 4;
 const BACKLOG_SECONDS: f64 = 0.16;
 /// A whole segment.
 const MAX_BACKLOG_CELL_COUNT: u32 = 32;
+/// A bulk segment takes a stripe once its estimated backlog is this many cells below the limit. On hard
+/// disks, that leaves a batch, and half a cell's time for the stripe's arrival.
+const REFILL_CELL_COUNT: f64 = 1.5;
+/// The time until the drives of an idle segment begin a stripe, in cells: its transfer, and a seek.
+const START_CELL_COUNT: f64 = 0.45;
+/// The time between a segment's last cell and its successor's first: a flush and a seek, and a margin.
+/// A stripe that arrives before its predecessor's last batch has begun costs two more seeks.
+const SUCCESSION_CELL_COUNT: f64 = 0.75;
 
 /// A bind and a commit take less than this, which is about the time that a drive needs for a cell.
 const OPENING_DURATION: Duration = Duration::from_millis(40);
@@ -132,12 +140,44 @@ impl SegmentSet {
         }
         self.is_saturated = false;
         let cell_block_count = context.placer.map.parameters.max_cell_block_count();
-        let is_occupant = |segment: &OpenSegment| segment.occupies_drives(cell_block_count);
+        let is_occupant =
+            |segment: &OpenSegment| segment.occupies_drives(self.stream, cell_block_count);
         (self.claims).release_drives(|id| !self.segments.get(&id).is_some_and(is_occupant));
+        let mut activated_ids = Vec::new();
         for segment in self.segments.values_mut() {
+            let was_active = segment.is_active;
             segment.is_active = is_occupant(segment)
-                && (segment.is_active
-                    || self.claims.claim_drives(&segment.layout, &context.placer));
+                && (was_active || self.claims.claim_drives(&segment.layout, &context.placer));
+            activated_ids.extend((segment.is_active && !was_active).then_some(segment.layout.id));
+        }
+        if !activated_ids.is_empty() {
+            self.postpone_successors(&activated_ids, context);
+        }
+    }
+
+    /// Makes each segment of `ids` start after the full segments that its drives are still writing.
+    fn postpone_successors(&mut self, ids: &[SegmentId], context: &Context) {
+        let block_duration = estimate_block_duration(context);
+        let gap_duration = estimate_write_duration(SUCCESSION_CELL_COUNT, context);
+        let mut start_times = BTreeMap::new();
+        for segment in self.iter().filter(|segment| {
+            segment.phase == Phase::Closed
+                && segment.condition == Condition::Healthy
+                && segment.get_backlog() > 0
+        }) {
+            let drain_duration = segment.estimate_drain_duration(block_duration, context);
+            let time = context.now + drain_duration + gap_duration;
+            for drive in segment.layout.list_drives() {
+                let start_time = start_times.entry(drive).or_insert(time);
+                *start_time = time.max(*start_time);
+            }
+        }
+        for id in ids {
+            let segment = self.segments.get_mut(id).expect("the segment is active");
+            let times = (segment.layout.list_drives()).filter_map(|drive| start_times.get(&drive));
+            if let Some(&time) = times.max() {
+                segment.postpone_start(time);
+            }
         }
     }
 
@@ -291,7 +331,8 @@ impl SegmentSet {
         Some(self.grants.get(&id)?.stripe.clone())
     }
 
-    /// Returns the writable segment with the smallest backlog, or the oldest of equals.
+    /// Returns the writable segment with the smallest backlog, or the oldest of equals. A bulk stream
+    /// compares the estimated times of the backlogs.
     /// The cleaner fills its segments in order, so that few have a tail, until one has a whole batch queued.
     /// If `waiter_count` segments are about to be opened, the waiters do not queue behind a full cell.
     pub fn choose_segment(
@@ -312,11 +353,15 @@ impl SegmentSet {
         if self.allows_overlap && !is_ordered && worst == Condition::Healthy {
             return self.choose_overlapping_segment(max_backlog);
         }
+        let is_timed = matches!(self.stream, Stream::Bulk(_));
         let candidates = self.list_usable_segments(worst).filter(|segment| {
             (segment.is_active || is_ordered || worst != Condition::Healthy)
                 && segment.phase == Phase::Writable
-                && segment.get_backlog() < max_backlog
+                && (is_timed && max_cell_count > 1 || segment.get_backlog() < max_backlog)
         });
+        if is_timed {
+            return choose_earliest_segment(candidates, context);
+        }
         let backlog_unit = match is_ordered {
             false => 1,
             // On the last zones, a segment that stays empty is worth more than the throughput.
@@ -366,6 +411,10 @@ impl SegmentSet {
     ) -> Option<GrantedStripe> {
         let parameters = &context.placer.map.parameters;
         let stripe = self.change_segment(id, |segment| {
+            if segment.get_backlog() == 0 {
+                let start_duration = estimate_write_duration(START_CELL_COUNT, context);
+                segment.postpone_start(context.now + start_duration);
+            }
             segment.grant_stripe(request.length_bytes, parameters, context.now)
         })?;
         let grant = Grant {
@@ -488,11 +537,44 @@ impl SegmentSet {
     }
 }
 
-pub(crate) fn compute_backlog_cell_count(context: &Context) -> u32 {
+/// Returns the one of `candidates` whose drives are expected to be idle first, unless that is not soon.
+/// The segments of a burst then end within about one cell's time of each other.
+fn choose_earliest_segment<'a>(
+    candidates: impl Iterator<Item = &'a OpenSegment>,
+    context: &Context,
+) -> Option<&'a OpenSegment> {
+    let block_duration = estimate_block_duration(context);
+    let cell_count = f64::from(compute_backlog_cell_count(context)) - REFILL_CELL_COUNT;
+    let max_duration = estimate_write_duration(cell_count, context);
+    candidates
+        .map(|segment| {
+            (
+                segment.estimate_drain_duration(block_duration, context),
+                segment,
+            )
+        })
+        .filter(|(duration, _)| *duration < max_duration)
+        .min_by_key(|(duration, segment)| (segment.condition, *duration))
+        .map(|(_, segment)| segment)
+}
+
+/// Returns the time of the median drive for a cell, or that of a hard disk if no drive has reported.
+fn estimate_cell_seconds(context: &Context) -> f64 {
     let cell_bytes = context.placer.map.parameters.max_cell_payload_bytes();
-    let cell_seconds = context.placer.usage.median_seconds_per_byte * cell_bytes as f64;
-    if cell_seconds == 0.0 {
-        return BACKLOG_CELL_COUNT;
+    match context.placer.usage.median_seconds_per_byte * cell_bytes as f64 {
+        0.0 => BACKLOG_SECONDS / f64::from(BACKLOG_CELL_COUNT),
+        seconds => seconds.max(BACKLOG_SECONDS / f64::from(MAX_BACKLOG_CELL_COUNT)),
     }
-    ((BACKLOG_SECONDS / cell_seconds) as u32).clamp(BACKLOG_CELL_COUNT, MAX_BACKLOG_CELL_COUNT)
+}
+
+fn estimate_write_duration(cell_count: f64, context: &Context) -> Duration {
+    Duration::from_secs_f64(cell_count * estimate_cell_seconds(context))
+}
+
+fn estimate_block_duration(context: &Context) -> Duration {
+    estimate_write_duration(1.0, context) / context.placer.map.parameters.max_cell_block_count()
+}
+
+pub(crate) fn compute_backlog_cell_count(context: &Context) -> u32 {
+    BACKLOG_CELL_COUNT.max((BACKLOG_SECONDS / estimate_cell_seconds(context)) as u32)
 }

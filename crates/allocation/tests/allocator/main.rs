@@ -1,6 +1,7 @@
 //! Tests of placement and admission against modelled drives.
 
 mod admission;
+mod drain_times;
 mod grants;
 mod model;
 mod placement;

@@ -168,12 +168,10 @@ impl OpenSegment {
     }
 
     /// Whether another segment on the same drives would compete with this one. A full segment keeps them
-    /// until its last batch, which leaves time to open the next. In a bulk stream it does not, because the
-    /// start of its successor is postponed instead.
-    pub fn occupies_drives(&self, stream: Stream, cell_block_count: u32) -> bool {
+    /// until its last batch, which leaves time to open the next.
+    pub fn occupies_drives(&self, cell_block_count: u32) -> bool {
         self.is_usable(Condition::Healthy)
-            || !matches!(stream, Stream::Bulk(_))
-                && self.condition == Condition::Healthy
+            || self.condition == Condition::Healthy
                 && self.get_backlog() > BATCH_CELL_COUNT * cell_block_count
     }
 

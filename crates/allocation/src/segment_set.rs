@@ -140,8 +140,7 @@ impl SegmentSet {
         }
         self.is_saturated = false;
         let cell_block_count = context.placer.map.parameters.max_cell_block_count();
-        let is_occupant =
-            |segment: &OpenSegment| segment.occupies_drives(self.stream, cell_block_count);
+        let is_occupant = |segment: &OpenSegment| segment.occupies_drives(cell_block_count);
         (self.claims).release_drives(|id| !self.segments.get(&id).is_some_and(is_occupant));
         let mut activated_ids = Vec::new();
         for segment in self.segments.values_mut() {

@@ -9,6 +9,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [The tail of a checkpoint with 1,500 mounts](checkpoint-tail.md)
 - [A benchmark that cannot be fitted](checkpoint-shapes.md)
 - [The start, the tail and the metadata of a burst](burst-latency.md)
+- [The uneven end of a burst](burst-end.md)
 - [The time under the kernel's directory lock](directory-lock.md)
 - [Granting stripes instead of leasing segments](stripe-grants.md)
 - [Ranks that write one file](shared-file.md)

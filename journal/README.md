@@ -24,6 +24,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Prefetching for selective reads](selective-reads.md)
 - [The neighbors of small files](small-file-neighbors.md)
 - [Reads of many mounts at once](read-overload.md)
+- [The tail of restores](restore-tail.md)
 - [One file on all mounts](hot-files.md)
 - [TTLs in the kernel](kernel-ttls.md)
 - [Sharing drives and shards among users](fair-sharing.md)

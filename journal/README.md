@@ -58,6 +58,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Deleting without stopping a shard](deletion.md)
 - [Trash](trash.md)
 - [The cleaner's throughput on the full topology](cleaner-throughput.md)
+- [What bounds the cleaner's copies](cleaner-copies.md)
 - [Where the main job's time goes](time-breakdown.md)
 
 ## Drives and repair

@@ -170,6 +170,7 @@ On the 80 nodes, that change and staging on a third of the drives gave 43 to 74 
 With `--competitor samples`, the drives are 80% to 100% busy, and a copy runs at 0.21 MB/s. The writable segments fell from 41 to 6 in 40 s.
 Giving the cleaner its higher weight against urgent reads too (`URG=0`) gave 0.38 MB/s and 18 segments, but the paced readers fell from 81% to 69% of their pace. That was rejected. Four times the window gave 0.26 MB/s.
 **So the cleaner still falls behind there.** What stands in the way is the wait for the busiest drive: a copy gets 27% of that one, and leaves its share of the other 17 unused. More copies would use it, but each reserves most of a segment.
+[Later measurements](cleaner-copies.md#roofline) found that more copies, and more requests in flight, gain nearly nothing there.
 
 ## Discarded copies
 

@@ -47,6 +47,11 @@ The host was overloaded by builds and tests. The first run had 8 cores of its ow
 In the second run, no slowest rank of those four waited for space. Each had a fault of the shard's or the map's leader, and waited about 1.5 s for drives. **The target, 200 checkpoints within 1.5 s, is missed.**
 That build had the longer delay of sustained writers, which [was reverted](../fair-sharing.md#space).
 
+## A third cause
+
+Each suspicion of a drive [opened further survivor segments](../cleaner-copies.md#where-the-writable-segments-went), whose tails took half of the target. Without those, the simulator keeps 11 to 13 of 22 segments writable
+beside random reads, instead of 6 to 8. With repeated faults the count still falls to 6 or 0, so the bug stays open.
+
 ## Test
 
 The scenario `K22`, which is expected to fail in some runs. It shows the slow checkpoints after a fault, but not their steady rise.

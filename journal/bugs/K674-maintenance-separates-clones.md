@@ -14,8 +14,16 @@ By reading: only the planner checks for shared bytes, and `defragment_file` does
 
 ## Fix
 
-It is open, and no fix was tried.
+A cleaning task keeps its pieces until the late clones have moved, and the planner checks a file again when its defragmentation starts.
+
+**One case stays open:** a file that is cloned while its own task runs is stored twice. That is one file for each shard; the scenario's excess was 160 KiB.
+Moving the clones too would list every extent of each source segment for each file. A commit that is conditional on unshared bytes needs a new rule of the log, and was not built.
+
+## Cost
+
+A full destination is sealed only when its task ends.
 
 ## Tests
 
-`tests/regressions/run -m K674`, which are marked.
+`clones::files_that_are_cloned_while_queued_for_defragmentation_stay_shared` and `cleaner::clone_during_a_copy_moves_to_a_full_destination` in the simulator, and the scenario `cleaner_keeps_concurrent_clones_shared`.
+The scenario `defragmentation_keeps_clones_shared` now allows no excess, and is marked for the open case.

@@ -89,3 +89,8 @@ The copied bytes for each written byte did not rise in these runs. `bench churn`
 
 The cleaner copies at half of its roofline, because all copies share the few saturated drives. Each drive must take as many columns as are freed on it, so writes cannot avoid those drives for long.
 Not built: reading any eight of a dense victim's ten columns, which would free a saturated drive of the cleaner's reads; and choosing victims by their drives' queues, which the planner does not know.
+
+## Tests
+
+`placement::survivor_segment_is_replaced_only_after_a_copy_has_found_its_drive_faulty` and `hedge_of_a_mount_borrows_no_survivor_tail_on_its_faulty_drive` fail without their changes.
+The later hedges and the short copies have no test, and `cleaner::copies_use_the_memory_of_absent_copies` also passes without the borrowing.

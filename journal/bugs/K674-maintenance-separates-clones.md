@@ -25,5 +25,5 @@ A full destination is sealed only when its task ends.
 
 ## Tests
 
-`clones::files_that_are_cloned_while_queued_for_defragmentation_stay_shared` and `cleaner::clone_during_a_copy_moves_to_a_full_destination` in the simulator, and the scenario `cleaner_keeps_concurrent_clones_shared`.
+`clones::files_that_are_cloned_while_queued_for_defragmentation_stay_shared` in the simulator, and the scenario `cleaner_keeps_concurrent_clones_shared`, which passed three runs. `cleaner::clone_during_a_copy_moves_to_a_full_destination` also passes without the fix.
 The scenario `defragmentation_keeps_clones_shared` now allows no excess, and is marked for the open case.

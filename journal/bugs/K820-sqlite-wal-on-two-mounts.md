@@ -22,6 +22,8 @@ The mount takes the lock, asks the shard for one other holder, and gives the loc
 
 A connection that has waited locked its database before the other mount's last checkpoint. So the grant also revalidates the locked read-only handles in that directory.
 
+An independent test broke the first version in two ways. It checked only an owner's first lock of the file, which missed a reader without write permission, a repeated request, and one that was resent to a new worker. And a stale locked file in the directory failed every connection. Each request of that byte is now checked, and a file without attributes is skipped.
+
 | Option | Why not |
 |---|---|
 | Refuse the lock on the shard | It knows no names, and the rule would wait for `upgrade finalize` |
@@ -30,8 +32,8 @@ A connection that has waited locked its database before the other mount's last c
 
 ## Cost
 
-One more request for a process's first connection. Long connections on two mounts now fail, also those that read correctly. A mount of an earlier release refuses nothing.
+One more request for a process's first connection. Long connections on two mounts now fail, also those that read correctly. A mount of an earlier release refuses nothing, and a dead one refuses [for 30 s](K821-dead-mount-refuses-wal-connections.md).
 
 ## Tests
 
-`locks/wal_database_has_no_stale_reader`. Six processes on two mounts that reconnected for 40 s made 354 commits and 934 queries, without an error or an outdated row.
+`wal_database_has_no_stale_reader`, `read_only_wal_index_has_no_stale_reader`, `repeated_wal_connection_lock_is_refused` and `wal_connection_ignores_unrelated_locked_file` in `locks/`. Six processes on two mounts that reconnected for 40 s made 354 commits and 934 queries, without an error or an outdated row.

@@ -64,7 +64,7 @@ pub async fn set_lock(
     }
     let get_append_count = || open.cache.state.lock().append_count;
     let (append_count, had_buffered_appends) = (get_append_count(), file.has_buffered_appends());
-    let is_connection = !is_holder && interrupt.is_none() && files.is_wal_connection(open, &lock);
+    let is_connection = interrupt.is_none() && files.is_wal_connection(open, &lock);
     let request = match interrupt {
         Some(interrupt) => match file
             .change_lock(lock, LockWait::Queued, interrupt.map(drop))

@@ -19,7 +19,7 @@ use crate::requests::open_file::OpenFile;
 const CONNECTION_LOCK_OFFSET: u64 = 128;
 
 impl FileHandles {
-    /// Whether SQLite connects to a database with `lock`, if that is its owner's first one of the file.
+    /// Whether SQLite connects to a database with `lock`.
     pub fn is_wal_connection(&self, open: &OpenFile, lock: &FileLock) -> bool {
         [lock.first_offset, lock.last_offset] == [CONNECTION_LOCK_OFFSET; 2]
             && (self.nodes).access_node(open.cache.inode, |node| node.is_wal_index) == Some(true)
@@ -49,8 +49,10 @@ impl FileHandles {
         let files = Vec::from_iter(self.files.read().values().filter(may_be_database).cloned());
         for open in files {
             let parents = find_parent(index).zip(find_parent(&open));
-            if parents.is_none_or(|(first, second)| first == second) {
-                self.client.get_attributes(open.cache.inode).await?;
+            // A file without attributes fails its own calls, and may be unrelated to the database.
+            if parents.is_none_or(|(first, second)| first == second)
+                && self.client.get_attributes(open.cache.inode).await.is_ok()
+            {
                 open.revalidate_cache().await?;
             }
         }

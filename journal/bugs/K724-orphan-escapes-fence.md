@@ -16,7 +16,7 @@ Descent was read from the current chain of parents, and an orphan's leads to `in
 
 A process has the session of its original parent, unless it leads its own. So one whose parent has another session is an orphan. It counts as a holder, with its descendants, if it has a holder's session and started after the open of the locked file.
 
-That first rule missed an orphan that is adopted within its own session. The scenario passed on a host, and failed in CI; under `unshare --pid` it failed with the same message. In a container, the first process usually shares the session of all others. `/proc` shows which process is first in its namespace, so its children now count as orphans too.
+That first rule missed an orphan that is adopted within its own session. The scenario passed on a host, and failed in CI; under `unshare --pid` it failed with the same message. In a container, the first process usually shares the session of all others. `/proc` shows which process is first in its namespace, so its children now count as orphans too. An independent test showed that this fenced an unrelated container of the session, so they count only for holders that descend from that process.
 
 | Rejected option | Why |
 |---|---|
@@ -29,4 +29,4 @@ An unrelated orphan of that session and age is fenced too, as is a later child o
 
 ## Tests
 
-`locks/lost_lock_fences_orphaned_descendant` and `locks/lost_lock_fences_orphan_in_container`. The marked `locks/lost_lock_fences_orphan_of_subreaper` shows the remainder. Each gives the holder a new session, so that the process that runs the tests does not decide the result.
+`locks/lost_lock_fences_orphaned_descendant`, `locks/lost_lock_fences_orphan_in_container` and `locks/lost_lock_spares_unrelated_container`. The marked `locks/lost_lock_fences_orphan_of_subreaper` shows the remainder. Each gives the holder a new session, so that the process that runs the tests does not decide the result.

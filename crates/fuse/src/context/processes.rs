@@ -45,6 +45,8 @@ pub enum InheritedFiles {
 #[derive(Clone, Copy)]
 pub struct Orphan {
     pub session_id: i32,
+    /// The parent, if that is a namespace's `init` in the same session. It adopts only its descendants.
+    pub init_id: Option<i32>,
     /// In `CLOCK_BOOTTIME`.
     pub start_time: Duration,
 }
@@ -114,12 +116,14 @@ fn identify_orphan(process_ids: &[i32]) -> Option<Orphan> {
     let &[id, parent_id, ..] = process_ids else {
         return None;
     };
-    let session_id = find_session_id(id).filter(|session_id| {
-        *session_id != id
-            && (Some(*session_id) != find_session_id(parent_id) || is_namespace_init(parent_id))
-    })?;
+    let session_id = find_session_id(id).filter(|session_id| *session_id != id)?;
+    let init_id = (Some(session_id) == find_session_id(parent_id)).then_some(parent_id);
+    if !init_id.is_none_or(is_namespace_init) {
+        return None;
+    }
     Some(Orphan {
         session_id,
+        init_id,
         start_time: read_start_time(id)?,
     })
 }

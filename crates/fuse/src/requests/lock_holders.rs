@@ -55,6 +55,8 @@ struct Holder {
     identity: HolderIdentity,
     /// The sessions of its `process_ids`.
     session_ids: BTreeSet<i32>,
+    /// The processes that have taken the lock, and their ancestors.
+    ancestor_ids: BTreeSet<i32>,
     record: Record,
 }
 
@@ -128,6 +130,10 @@ impl Holder {
                 .copied()
                 .filter_map(find_session_id)
                 .collect(),
+            ancestor_ids: (identity.process_ids.iter())
+                .filter_map(|id| Caller::from_thread_id(*id as u32)?.list_process_ids())
+                .flatten()
+                .collect(),
             identity,
             record,
         }
@@ -156,7 +162,11 @@ impl Holder {
     }
 
     fn may_be_ancestor_of(&self, orphan: Orphan) -> bool {
-        self.session_ids.contains(&orphan.session_id) && orphan.start_time >= self.open_time
+        self.session_ids.contains(&orphan.session_id)
+            && orphan.start_time >= self.open_time
+            && orphan
+                .init_id
+                .is_none_or(|id| self.ancestor_ids.contains(&id))
     }
 
     /// `scans` has that of `process`, and then those of its ancestors.
@@ -302,9 +312,11 @@ impl LockHolders {
         let Holder {
             identity,
             session_ids,
+            ancestor_ids,
             record,
             ..
         } = &mut holders[index];
+        ancestor_ids.extend(ids.iter());
         session_ids.extend(
             process_ids
                 .into_iter()

@@ -16,7 +16,7 @@ The removal of a directory's first entry replaced its modification time, and not
 
 Each entry of the trash has its parent's time before the removal. At its end, a restore gives each directory that it has brought back the time of the first entry that the deletion has removed from it. A directory that still existed keeps the time of the restore, since its users must notice the change.
 
-The first version used the first restored entry. An independent test showed that the directory then got the time of its deletion if the restore left out its first removed file.
+The first version used the first restored entry. An independent test showed that the directory then got the time of its deletion if the restore left out its first removed file. Counting every omitted entry then gave too old a time after a job's temporary file. One now counts only if the next removal found the time that it had set.
 
 Rejected: the latest time of a directory's entries, which is wrong after `utimensat` or a copy; and one time for each directory, which fits only the latest deletion.
 
@@ -26,4 +26,4 @@ Rejected: the latest time of a directory's entries, which is wrong after `utimen
 
 ## Tests
 
-`trash/trash_restore_resets_directory_times` and `trash/restore_keeps_time_of_directory_with_omitted_file`.
+`trash/trash_restore_resets_directory_times`, `trash/restored_directory_is_not_older_than_its_files` and `trash/restore_keeps_time_of_directory_with_omitted_file`.

@@ -254,6 +254,9 @@ async fn list_removals(
     Ok((removals, subdirectories))
 }
 
+/// Entries have distinct times, so that of one can be this much after the time that it gave its directory.
+const MAX_ENTRY_TIME_OFFSET_NS: u64 = 100_000;
+
 /// A directory, with its parent and name.
 type Subdirectory = (InodeId, (InodeId, Bytes));
 
@@ -347,6 +350,33 @@ impl RestorePlan {
         Ok(plan)
     }
 
+    /// Returns the time of the deletion's first removal in each directory, with the directory's time before it.
+    /// An omitted entry counts only if nothing has changed its directory until the next removal.
+    fn find_first_removals(&self) -> BTreeMap<InodeId, (u64, Option<Timestamp>)> {
+        let mut first_removals = BTreeMap::new();
+        for entry in self.levels.iter().flatten() {
+            let removal = (entry.time_ns, entry.parent_time);
+            let first = first_removals.entry(entry.parent).or_insert(removal);
+            *first = removal.min(*first);
+        }
+        let mut omitted_entries = Vec::from_iter(
+            (self.omissions.iter())
+                .filter(|(entry, omission)| is_part_of_deletion(entry, Some(*omission)))
+                .map(|(entry, _)| entry),
+        );
+        omitted_entries.sort_by_key(|entry| entry.time_ns);
+        for entry in omitted_entries.into_iter().rev() {
+            let removal = (entry.time_ns, entry.parent_time);
+            let first = first_removals.entry(entry.parent).or_insert(removal);
+            let offset_ns =
+                (first.1).and_then(|time| entry.time_ns.checked_sub(time.to_nanoseconds() as u64));
+            if offset_ns.is_some_and(|offset_ns| offset_ns <= MAX_ENTRY_TIME_OFFSET_NS) {
+                *first = removal.min(*first);
+            }
+        }
+        first_removals
+    }
+
     fn get_path(&self, entry: &TrashEntry) -> Vec<u8> {
         let ancestors = std::iter::successors(self.locations.get(&entry.parent), |location| {
             self.locations.get(&location.0)
@@ -375,16 +405,7 @@ pub async fn restore_path(
         ..RestoreSummary::default()
     };
     let mut suspect_files = Vec::new();
-    // The first removal of the deletion in each directory, with the directory's time before that.
-    let (mut first_removals, mut restored_directories) = (BTreeMap::new(), Vec::new());
-    let omitted_entries = (plan.omissions.iter())
-        .filter(|(entry, omission)| is_part_of_deletion(entry, Some(*omission)))
-        .map(|(entry, _)| entry);
-    for entry in plan.levels.iter().flatten().chain(omitted_entries) {
-        let removal = (entry.time_ns, entry.parent_time);
-        let first = first_removals.entry(entry.parent).or_insert(removal);
-        *first = removal.min(*first);
-    }
+    let (first_removals, mut restored_directories) = (plan.find_first_removals(), Vec::new());
     for (depth, level) in std::mem::take(&mut plan.levels).into_iter().enumerate() {
         let damaged_inodes = list_damaged_inodes(cluster, &level).await?;
         let restorations = stream::iter(level).map(|entry| async move {

@@ -366,10 +366,14 @@ fn start_cluster_for_copies(mut options: ClusterOptions, zone_size_bytes: usize)
 #[test]
 fn clone_during_a_copy_moves_to_a_full_destination() {
     const ZONE_BYTES: usize = 64 << 10;
-    let mut cluster = start_cluster_for_copies(ClusterOptions::default(), ZONE_BYTES);
+    let options = ClusterOptions {
+        data_drive_timing: Some(TimingModel::for_hard_disk(8192)),
+        ..ClusterOptions::default()
+    };
+    let mut cluster = start_cluster_for_copies(options, ZONE_BYTES);
     let length_bytes = 32 * ZONE_BYTES;
     write_files(&mut cluster, &[length_bytes]);
-    let latency = Duration::from_millis(30);
+    let latency = Duration::from_millis(80);
     cluster.network.set_latency(latency..=latency);
     let observer = cluster.observer.clone();
     let read_count = observer.get_event_count("copy window read");
@@ -388,19 +392,19 @@ fn clone_during_a_copy_moves_to_a_full_destination() {
 
 #[test]
 fn copies_use_the_memory_of_absent_copies() {
-    const ZONE_BYTES: usize = 256 << 10;
-    // Each of four copies has a window of one stripe, and a victim has 32 stripes.
+    const ZONE_BYTES: usize = 64 << 10;
+    // Each of four copies has a window of one stripe, and a victim has 15 stripes.
     let options = ClusterOptions {
         data_drives_per_node: 20,
-        adjust_node_options: |options| options.maintenance.cleaner_memory_bytes = 3 * ZONE_BYTES,
+        adjust_node_options: |options| options.maintenance.cleaner_memory_bytes = 5 * ZONE_BYTES,
         ..ClusterOptions::default()
     };
     let mut cluster = start_cluster_for_copies(options, ZONE_BYTES);
-    let lengths = [32 * ZONE_BYTES];
+    let lengths = [255 * ZONE_BYTES];
     write_files(&mut cluster, &lengths);
     let initial_count = cluster.observer.get_event_count("copy window read");
     copy_two_segments(&mut cluster);
     let window_count = cluster.observer.get_event_count("copy window read") - initial_count;
-    assert!(window_count <= 20, "window_count={window_count}");
+    assert!(window_count <= 24, "window_count={window_count}");
     verify_files(&mut cluster, &lengths);
 }

@@ -15,7 +15,7 @@ Each figure is one run of 45 to 140 s with 15 to 60 large victims, so a differen
 | Small | 20 x 3 | 3; 6, which is `model-small`'s number for each drive | 22 |
 | Large | 20 x 6 | 6; 12 | 45 |
 
-The branch `cleaner-pipeline-experiment` (4ed2dae0) has the designs that main lacks, and `cleaner-switches-experiment` (cb3b65a8) a switch for each change that it has. `IMAGE` names the stored cluster.
+6bae4cd4 has the designs that main lacks, and 0b2b25a4 a switch for each change that it has. `IMAGE` names the stored cluster.
 
 ```sh
 IMAGE=aged SETTLE=10 TASKS=0.5 shinglefs-sim main-job --nodes 20 --drives-per-node 3 --zones-per-drive 128 --shards 1 --mounts 2 \

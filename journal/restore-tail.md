@@ -59,6 +59,8 @@ One run each, with seeds that no variant had used. The first row compares 256036
 
 ## What failed or was left out
 
+8b489bfa has these variants as switches.
+
 | Variant | Result |
 |---|---|
 | An allowance of 1.6 s for reads | A mean of 2,324 against 1,710 ms, and the readers' worst 10 s fell to 93% |

@@ -81,7 +81,7 @@ With `--checkpoints 5 --interval 6 --competitor samples,writes --seed 1` on the 
 | And they pause for 0.4 s after each of the job's stripes | 1.06, 1.02, 1.87, 1.97, 1.64 | 1.11 s |
 | Their hedges suspect no drive, and their backlog is two cells | 2.84, 1.92, 2.50, 2.80, 2.12 | 1.10 s |
 
-None meets T16, and one seed does not show that the first two gain anything. None was kept.
+None meets T16, and one seed does not show that the first two gain anything. None was kept; b7f6ccff has them as switches.
 
 ## What remains
 

@@ -54,7 +54,7 @@ copies held all empty zones when a drive became slow. No segment was writable, s
 ## A failed attempt
 
 A mount finds a second silent node only 225 to 400 ms after its first append, and each stripe on that node is written twice: 49 of 115 in one trace.
-So a mount whose call to the shard had just been repeated probed each node with its first append. A checkpoint with the same faults then wasted 16.
+So a mount whose call to the shard had just been repeated probed each node with its first append (d41130fb). A checkpoint with the same faults then wasted 16.
 But in 72 checkpoints of *Partitions*, the mean was 1,219 ms with it and 1,218 without, and two exceeded 1.5 s either way. It was not kept.
 
 ## What remains

@@ -33,7 +33,7 @@ The excess arises because each summary renews a shard's share before it has the 
 | Attempt | Result in that scenario, of 416 MiB |
 |---|---|
 | None | 394 MiB in ten rounds, then 442 MiB and a write that waited for a deletion |
-| A shard's reserved bytes reduce its share, down to a quarter | No excess in 25 rounds, but `ENOSPC` at 314 to 362 MiB, and rounds of 3 to 7 s instead of 1.9 s |
+| A shard's reserved bytes reduce its share, down to a quarter (14de6ed8) | No excess in 25 rounds, but `ENOSPC` at 314 to 362 MiB, and rounds of 3 to 7 s instead of 1.9 s |
 | Also, a waiting reservation spends no spare credit, which leaves its waiter behind | The same |
 
 Neither was kept. With the smaller share, all shards wait at once, and concurrent large reservations count each other, so all are refused. A fix must refuse only the latest of them, without a deadlock beside a waiting write.

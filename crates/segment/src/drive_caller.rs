@@ -57,10 +57,23 @@ impl DriveCaller {
     /// Makes one attempt, which ends early when the cluster map declares the drive unreadable.
     pub(crate) async fn read_blocks(&self, request: &ReadBlocks, column: u8) -> Result<Bytes> {
         let length_bytes = request.block_count as usize * BLOCK_SIZE_BYTES;
+        struct Guard<'a>(&'a DriveCaller, DriveId, f64);
+        impl Drop for Guard<'_> { fn drop(&mut self) { *self.0.delays.lock().pending.entry(self.1).or_default() -= self.2; } }
+        *self.delays.lock().pending.entry(request.location.drive).or_default() += f64::from(request.block_count);
+        let _guard = Guard(self, request.location.drive, f64::from(request.block_count));
         let permit = (self.downlink.admit_transfer(length_bytes, length_bytes)).await;
         let (drive, start_time) = (request.location.drive, Instant::now());
         let deadline = start_time + request.slack;
-        let call = |timeout| self.call_drive_or_copy(request, column, timeout);
+        let call = async |timeout| {
+            let is_late = matches!(self.estimate_delay(drive), Delay::Queued(l) if l >= Duration::from_secs_f64(crate::knob("KZ")));
+            let mut _permit = None;
+            if crate::knob("KY") > 0.0 && is_late && request.slack.is_zero() && request.class == shinglefs_protocol::drive::IoClass::Read {
+                let uid = shinglefs_rpc::get_requester().map(|r| r.uid);
+                let gate = self.delays.lock().gates.entry((drive, uid)).or_insert_with(|| Arc::new(tokio::sync::Semaphore::new(crate::knob("KY") as usize))).clone();
+                _permit = Some(gate.acquire_owned().await);
+            }
+            self.call_drive_or_copy(request, column, timeout).await
+        };
         let has_timed_out = self.delays.lock().has_timed_out(drive);
         let is_available = self.estimate_delay(drive) != Delay::Unavailable;
         let result = tokio::select! {
@@ -70,6 +83,7 @@ impl DriveCaller {
             never = self.probe_drive(drive, deadline), if is_available => match never {},
         };
         tracing::trace!(?request, elapsed = ?start_time.elapsed(), is_ok = result.is_ok(), "read blocks");
+        tracing::trace!(target: "shinglefs_x", drive = drive.0, class = ?request.class, zone = request.location.zone.0, block = request.first_block + 1, n = request.block_count, column, slack = request.slack.as_millis(), wait = start_time.elapsed().as_millis(), "got");
         let (node, mut delays) = (self.find_node(drive), self.delays.lock());
         match (&result, node) {
             (Ok(_), Some(node)) => {

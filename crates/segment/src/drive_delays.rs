@@ -62,9 +62,11 @@ struct DriveRecord {
 #[derive(Default)]
 pub(crate) struct DriveDelays {
     drives: BTreeMap<DriveId, DriveRecord>,
+    pub gates: BTreeMap<(DriveId, Option<u32>), std::sync::Arc<tokio::sync::Semaphore>>,
     lateness: DriveAverages<2>,
     /// A drive serves a prefetch as soon as it is idle, so this shows its load before any read is late.
     latency: DriveAverages<4>,
+    pub pending: BTreeMap<DriveId, f64>,
     reply_times: BTreeMap<NodeId, Instant>,
     /// The delay of all drives of a node, and when it expires.
     suspected_nodes: BTreeMap<NodeId, (Delay, Instant)>,
@@ -108,7 +110,7 @@ impl DriveDelays {
     }
 
     pub(crate) fn estimate_latency(&self, drive: DriveId) -> Duration {
-        self.latency.get_mean(drive)
+        self.latency.get_mean(drive).mul_f64(1.0 - crate::knob("KR")) + Duration::from_secs_f64(self.pending.get(&drive).copied().unwrap_or(0.0) / 8.0 * crate::knob("KQ") / 1e3)
     }
 
     pub(crate) fn record_read(&mut self, drive: DriveId, latency: Duration, slack: Duration) {

@@ -27,3 +27,5 @@ pub use shinglefs_session::{WaitGuard, WaitLog};
 pub use stripe_read::StripeRead;
 pub use writer::SegmentWriter;
 pub use written::WrittenPiece;
+
+pub(crate) fn knob(name: &str) -> f64 { std::env::var(name).map_or(0.0, |v| v.parse().unwrap()) }

@@ -164,6 +164,7 @@ impl SegmentReader {
         &self,
         extent: &Extent,
         layout: &SegmentLayout,
+        slack: Duration,
     ) -> Option<Arc<StripeRead>> {
         let data_column_count = layout.data_column_count();
         if extent.length_bytes != extent.stripe.cell_payload_bytes() * u32::from(data_column_count)
@@ -175,8 +176,9 @@ impl SegmentReader {
             Delay::Slow | Delay::Unavailable => Duration::MAX,
         };
         let latencies = Vec::from_iter(layout.list_drives().map(estimate_latency));
+        tracing::trace!(target: "shinglefs_x", latencies = %format!("{:?}", latencies.iter().map(|l| l.as_millis()).collect::<Vec<_>>()).replace(' ', ""), "plan");
         Some(Arc::new(StripeRead {
-            omitted_columns: select_omitted_columns(&latencies, data_column_count)?,
+            omitted_columns: select_omitted_columns(&latencies, data_column_count).or_else(|| (crate::knob("KE") > 0.0 && slack < URGENT_READ_SLACK).then(|| vec![data_column_count, data_column_count + 1]))?,
             cell_block_count: extent.stripe.cell_block_count,
             cells: vec![Default::default(); latencies.len()],
         }))
@@ -339,6 +341,28 @@ impl SegmentReader {
         verify: &impl Fn(Bytes) -> Option<Bytes>,
     ) -> Result<Bytes, DecodeFailure> {
         // Boxed, so that the common path's future stays small.
+        let rescue = async {
+            if let Some(stripe) = &range.stripe && crate::knob("KE") > 0.0 && range.slack < URGENT_READ_SLACK && stripe.cell_block_count == range.blocks.len() as u32 {
+                sleep(Duration::from_millis(crate::knob("KE") as u64)).await;
+                let k = usize::from(layout.data_column_count());
+                let list = || Vec::from_iter(stripe.cells.iter().map(|cell| cell.get().cloned()));
+                while list().iter().flatten().count() + 2 < k { sleep(CHECK_INTERVAL).await; }
+                let mut fetches: FuturesUnordered<_> = (0..layout.columns.len() as u8).map(|column| self.fetch_blocks(layout, column, range)).collect();
+                while fetches.next().await.is_some() {
+                    if list().iter().flatten().count() >= k && let Ok(blocks) = reconstruct_column(layout.id, range.blocks.start, stripe.cell_block_count, k as u8, &list(), range.column) && let Some(bytes) = verify(blocks) { return bytes; }
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! { biased; result = self.read_or_decode2(layout, range, verify) => result, bytes = Box::pin(rescue) => Ok(bytes) }
+    }
+
+    async fn read_or_decode2(
+        &self,
+        layout: &SegmentLayout,
+        range: &ColumnRange,
+        verify: &impl Fn(Bytes) -> Option<Bytes>,
+    ) -> Result<Bytes, DecodeFailure> {
         let decode = |slack| {
             Box::pin(async move {
                 let range = ColumnRange {
@@ -369,7 +393,7 @@ impl SegmentReader {
                             break permits;
                         }
                     } else if range.slack < URGENT_READ_SLACK
-                        && deadline.elapsed() >= MIN_URGENT_HEDGE_DELAY
+                        && deadline.elapsed() >= MIN_URGENT_HEDGE_DELAY + Duration::from_millis(crate::knob("KH") as u64)
                         && self.try_take_bypass_token(layout, range, deadline.elapsed())
                     {
                         return decode(Duration::ZERO).await;

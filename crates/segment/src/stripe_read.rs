@@ -25,7 +25,7 @@ pub(crate) fn select_omitted_columns(
     let mut columns = Vec::from_iter(0..latencies.len() as u8);
     columns.sort_by_key(|&column| match latencies[usize::from(column)] {
         latency if column < data_column_count => latency,
-        latency => latency.saturating_add(latency / LATENCY_NOISE_DIVISOR + MIN_LATENCY_DIFFERENCE),
+        latency => latency.saturating_add(latency / (LATENCY_NOISE_DIVISOR + crate::knob("KN") as u32) + MIN_LATENCY_DIFFERENCE),
     });
     let omitted_columns = columns.split_off(data_column_count.into());
     (omitted_columns

@@ -34,6 +34,8 @@ pub(crate) struct Demand {
     /// The time until the first job of each class is needed. It is positive only for prefetches.
     pub min_slacks: [Duration; CLASS_COUNT],
     pub has_urgent_read: bool,
+    pub has_backlog: bool,
+    pub has_late_prefetch: bool,
     /// Whether a read had a deadline that was not urgent, as those of a paced reader have.
     pub has_prefetch: bool,
     /// Whether a job has waited for [`MAX_WEIGHTED_WAIT`].
@@ -77,6 +79,8 @@ pub(crate) fn list_demands(queues: &[VecDeque<Job>; CLASS_COUNT], now: Instant) 
                 Job::Read(read) => {
                     if class == IoClass::Read as usize {
                         demand.has_urgent_read |= read.is_urgent(now);
+                        demand.has_late_prefetch |= read.slack >= URGENT_READ_SLACK && read.deadline < now;
+                        demand.has_backlog |= read.slack < URGENT_READ_SLACK && !read.is_urgent(now);
                         demand.has_prefetch |= read.slack >= URGENT_READ_SLACK;
                     }
                     (read.deadline - read.slack, read.deadline - now)

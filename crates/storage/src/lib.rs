@@ -36,3 +36,5 @@ pub use mark_zones::{COMMIT_MARK_SEGMENT, LoadedMarks, MarkZones};
 pub use service::StorageService;
 pub use state::DriveFindings;
 pub use zones::{ZoneState, ZoneSummary};
+
+pub(crate) fn knob(name: &str) -> f64 { std::env::var(name).map_or(0.0, |v| v.parse().unwrap()) }

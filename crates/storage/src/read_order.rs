@@ -24,6 +24,8 @@ pub(crate) struct ReadOrder {
     pub last_read_end: Option<(ZoneId, u64)>,
     /// The transfers that went before a late read because of their weight, since one last had to wait.
     overtaking_count: u16,
+    pub is_burst: bool,
+    pub was_urgent: bool,
 }
 
 impl ReadOrder {
@@ -39,7 +41,14 @@ impl ReadOrder {
             let (own, other) = (read.owner?.weight, first.owner?.weight);
             (own > other).then_some((read, own.get() / other))
         };
-        if first.deadline < now
+        if self.is_burst && crate::knob("KS") > 0.0 {
+            let urgent = reads.clone().filter(|read| read.is_urgent(now));
+            if let Some(next) = urgent.clone().find(|read| Some((read.zone, read.range.start)) == self.last_read_end) { return Some(next); }
+            let mut start = first;
+            while let Some(previous) = urgent.clone().find(|read| read.zone == start.zone && read.range.start < start.range.start && read.range.end >= start.range.start) { start = previous; }
+            return Some(start);
+        }
+        if first.deadline < now && !(self.is_burst && crate::knob("KO") > 0.0)
             && let Some((read, ratio)) = list_until(now + DUE_MARGIN).find_map(find_heavier_read)
         {
             if self.overtaking_count < ratio {

@@ -102,7 +102,7 @@ impl<const N: usize> FairShare<N> {
 pub(crate) struct Turn {
     pub class: IoClass,
     demand: Demand,
-    is_burst: bool,
+    pub is_burst: bool,
     /// Whether prefetches yield to bulk appends until they are due.
     is_slack_borrowed: bool,
 }
@@ -204,9 +204,9 @@ impl Scheduler {
             })
         };
         let is_writing =
-            |demand: &Demand| demand.has_job(IoClass::Bulk) || demand.has_job(IoClass::Write);
+            |demand: &Demand| demand.has_job(IoClass::Bulk) || demand.has_job(IoClass::Write) && crate::knob("KW") == 0.0;
         let readers = list_demands(IoClass::Read).filter(|demand| {
-            demand.has_urgent_read && !is_writing(demand) && !is_writing(&demands[0])
+            demand.has_urgent_read && !(crate::knob("KX") == 1.0 && demand.has_backlog && demands.len() > 2) && !is_writing(demand) && !is_writing(&demands[0])
         });
         let writer =
             (self.users).find_burst(list_demands(IoClass::Bulk), BurstKind::BulkWrites, now);
@@ -214,7 +214,7 @@ impl Scheduler {
         let burst = create_turn(IoClass::Bulk, writer).or(create_turn(IoClass::Read, reader));
         let small_writer = self.users.find_next(list_demands(IoClass::SmallWrite));
         match create_turn(IoClass::SmallWrite, small_writer) {
-            Some(small_write) if now >= self.small_write_time + SMALL_WRITE_INTERVAL => {
+            Some(small_write) if now >= self.small_write_time + SMALL_WRITE_INTERVAL + Duration::from_millis(if writer.is_none() { crate::knob("KI") as u64 } else { 0 }) => {
                 burst.and(Some(small_write))
             }
             Some(_) => burst,
@@ -255,10 +255,14 @@ impl Scheduler {
     ) {
         let (class, mut drive_time) = (turn.class, drive_time.min(MAX_CHARGE));
         if class == IoClass::Clean
-            && !turn.demand.has_urgent_read
+            && !(turn.demand.has_urgent_read && (crate::knob("KD") == 0.0 || self.users.allows_burst(turn.owner(), BurstKind::UrgentReads, start)))
+            && !(turn.demand.has_late_prefetch && crate::knob("KT") > 0.0)
             && self.cleaner_budget.is_available(start)
         {
             self.cleaner_budget.charge_time(start, drive_time);
+            if turn.demand.has_urgent_read && crate::knob("KD") == 1.0 {
+                (self.users).charge_batch(&turn.demand, None, false, start, drive_time);
+            }
             drive_time = drive_time.div_f64(CLEANER_WEIGHT_FACTOR);
         }
         let group = WRITE_CLASS_COUNT.min(class as usize);

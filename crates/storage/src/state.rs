@@ -48,7 +48,7 @@ pub(crate) struct ReadJob {
 
 impl ReadJob {
     pub fn is_urgent(&self, now: Instant) -> bool {
-        self.slack < URGENT_READ_SLACK && now < self.deadline + MAX_URGENT_READ_LATENESS
+        self.slack < URGENT_READ_SLACK && now < self.deadline + MAX_URGENT_READ_LATENESS + Duration::from_millis(crate::knob("KL") as u64)
     }
 }
 
@@ -283,7 +283,7 @@ impl DriveState {
         {
             queue.push_front(job);
         }
-        (queue.iter().find(|job| job.is_in_turn(owner))).is_some_and(is_urgent)
+        (queue.iter().find(|job| job.is_in_turn(owner))).is_some_and(|job| is_urgent(job) || crate::knob("KX") == 2.0 && matches!(job, Job::Read(read) if read.slack < URGENT_READ_SLACK))
     }
 
     /// Queues a finish or a reset, which belongs to the system.

@@ -33,7 +33,7 @@ pub(crate) enum BurstKind {
 type BurstBudgets = [TimeBudget; 2];
 
 fn create_burst_budgets(rate: f64, now: Instant) -> BurstBudgets {
-    [TimeBudget::new(rate, MAX_BURST_TIME.mul_f64(1.0 / rate - 1.0), now); 2]
+    [0.0, crate::knob("KB")].map(|extra| TimeBudget::new(rate, MAX_BURST_TIME.mul_f64((1.0 + extra) * (1.0 / rate - 1.0)), now))
 }
 
 fn get_weight(owner: Owner) -> f64 {

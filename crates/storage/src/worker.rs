@@ -120,9 +120,12 @@ impl Worker {
                             (self.scheduler).allows_burst(owner, BurstKind::UrgentReads, start);
                         class == IoClass::Read && state.find_urgent_read(owner, is_promoted, start)
                     };
+                    self.read_order.is_burst = turn.is_burst;
                     let direction = self.execute_batch(class, owner, start).await;
                     let now = Instant::now();
+                    let is_urgent = if crate::knob("KA") > 0.0 { class == IoClass::Read && (turn.is_burst || self.read_order.was_urgent) } else { is_urgent };
                     tracing::trace!(drive = ?shared.label.drive, ?class, elapsed = ?(now - start), "served a batch");
+                    tracing::trace!(target: "shinglefs_x", drive = shared.label.drive.0, ?class, ms = (now - start).as_millis(), burst = turn.is_burst, is_urgent, allow = self.scheduler.allows_burst(owner, BurstKind::UrgentReads, start), uid = get_uid(owner).unwrap_or(0), "batch");
                     self.scheduler
                         .charge_turn(&turn, is_urgent, start, now - start);
                     let load = &mut self.shared.state.lock().load;
@@ -198,6 +201,7 @@ impl Worker {
             Job::Mutation(_) => None,
         });
         let first = self.read_order.choose_read(reads, Instant::now())?;
+        self.read_order.was_urgent = first.is_urgent(Instant::now());
         let (zone, mut range) = (first.zone, first.range.clone());
         let max_bytes = self.shared.max_transfer_bytes;
         let max_gap_bytes = self.shared.get_window_bytes();
@@ -352,6 +356,7 @@ impl Worker {
             {
                 *data = [&read.prefix, &data[..]].concat().into();
             }
+            tracing::trace!(target: "shinglefs_x", drive = self.shared.label.drive.0, ?class, zone = read.zone.0, block = read.range.start / 4096, n = (read.range.end - read.range.start) / 4096, slack = read.slack.as_millis(), wait = (Instant::now() - (read.deadline - read.slack)).as_millis(), weight = read.owner.map_or(0, |o| o.weight.get()), "job");
             let _ = read.reply.send(own_result);
         }
     }

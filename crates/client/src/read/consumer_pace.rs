@@ -88,7 +88,7 @@ impl ConsumerPace {
     }
 
     fn is_paced(&self) -> bool {
-        self.pause_fraction.get_rate() > Some(MIN_PAUSE_FRACTION)
+        self.pause_fraction.get_rate() > Some(MIN_PAUSE_FRACTION / (1.0 + super::knob("KF")))
     }
 
     /// Returns `requester` with the weight of the stream's reads.
@@ -114,7 +114,7 @@ impl ConsumerPace {
         };
         window_bytes
             .min((achieved_rate * duration.as_secs_f64()) as u64)
-            .max(MIN_WINDOW_CELL_COUNT * cell_bytes)
+            .max((MIN_WINDOW_CELL_COUNT + super::knob("KM") as u64) * cell_bytes)
             .min(share_bytes)
     }
 
@@ -124,11 +124,12 @@ impl ConsumerPace {
             .start_time
             .map_or(0.0, |time| time.elapsed().as_secs_f64());
         let max_seconds = age * (age / RAMP_SECONDS).max(1.0);
+        let max_seconds = if age < super::knob("KU") { 0.0 } else { max_seconds };
         let achieved_seconds = (self.achieved_rate.get_rate())
             .map_or(0.0, |rate| (length_bytes as f64 / rate).min(max_seconds));
         // Half, so that a reader can double its rate.
         Duration::from_secs_f64(
-            (length_bytes as f64 * self.seconds_per_byte).max(achieved_seconds / 2.0),
+            (length_bytes as f64 * self.seconds_per_byte).max(achieved_seconds / 2.0).max(if self.is_paced() { super::knob("KP") / 1e3 } else { 0.0 }),
         )
     }
 }

@@ -467,7 +467,7 @@ impl OpenInode {
             let stripe = (position <= extent.file_offset
                 && extent.end_offset() <= allowed_end
                 && u64::from(extent.length_bytes) <= range.end.saturating_sub(requested_end))
-            .then(|| reader.plan_stripe_read(extent, layout))
+            .then(|| reader.plan_stripe_read(extent, layout, self.consumer_pace.lock().estimate_time(extent.file_offset.saturating_sub(requested_end))))
             .flatten()
             .filter(|_| {
                 matches!(
@@ -679,3 +679,5 @@ mod tests {
         );
     }
 }
+
+pub(crate) fn knob(name: &str) -> f64 { std::env::var(name).map_or(0.0, |v| v.parse().unwrap()) }

@@ -246,7 +246,7 @@ impl Readahead {
         let expected_end = run.start + self.expected_run_bytes;
         let is_expected = self.runs.len() == 1 && run.end <= expected_end;
         let window_bytes = if run.start == 0 && !(is_expected && self.intent == Intent::Select) {
-            run.length_bytes() * WHOLE_FILE_GROWTH_FACTOR
+            run.length_bytes() * (WHOLE_FILE_GROWTH_FACTOR + super::knob("KG") as u64)
         } else if is_expected {
             expected_end - run.end
         } else if run.is_sequential(cell_bytes) {

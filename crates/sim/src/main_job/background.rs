@@ -189,7 +189,7 @@ impl Background {
 
     async fn run_reader(self, client: Client, reader: usize) {
         let interval =
-            Duration::from_secs_f64(READ_BYTES as f64 * READER_COUNT / READER_BYTES_PER_SECOND);
+            Duration::from_secs_f64(READ_BYTES as f64 * READER_COUNT / READER_BYTES_PER_SECOND / (1.0 + super::knob("FAST")));
         let phase = reader as f64 / self.reader_count as f64;
         let mut read_time = Instant::now() + interval.mul_f64(phase);
         // Readers that read their first files whole would all change files at once.
@@ -242,7 +242,7 @@ impl Background {
     }
 
     fn get_reader_pace(&self) -> f64 {
-        READER_BYTES_PER_SECOND * self.reader_count as f64 / READER_COUNT
+        (1.0 + super::knob("FAST")) * READER_BYTES_PER_SECOND * self.reader_count as f64 / READER_COUNT
     }
 
     /// Returns the readers' percentage of their pace, given their bytes in each of some seconds.

@@ -345,6 +345,8 @@ impl MainJob {
             .enumerate()
             .max_by_key(|(_, times_ms)| times_ms[3])
             .expect("there are ranks");
+        self.cluster.run_for(std::time::Duration::from_millis(super::knob("DELAY") as u64));
+        tracing::info!(target: "shinglefs_x", "restore");
         let restore_time_ms = observer.get_time_ms();
         let tasks = self.spawn_ranks(1, |rank| rank.run_restore(number));
         run_until(&mut self.cluster, &|| {

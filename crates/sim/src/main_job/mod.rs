@@ -45,6 +45,13 @@ impl MainJob {
     /// Fills and ages a new cluster, and starts the readers and the churn.
     pub fn start(options: MainJobOptions) -> Self {
         let (mut cluster, background) = create_cluster(&options);
+        fork_variants(&mut cluster);
+        let mut options = options;
+        if knob("N") > 0.0 { options.checkpoint_count = knob("N") as usize; }
+        if knob("RS") > 0.0 { options.read_bytes = (knob("RS") as usize).try_into().unwrap(); }
+        if knob("CW") > 0.0 { options.competing_loads.push(competitor::CompetingLoad::Writes); }
+        if knob("CS") > 0.0 { options.competing_loads.push(competitor::CompetingLoad::Streams); }
+        if knob("NOC") > 0.0 { options.competing_loads.clear(); }
         let drive_meter = DriveMeter::start(&cluster);
         background.start_tasks(&cluster, &options);
         competitor::start_competitor(&cluster, &options, &background);
@@ -97,6 +104,7 @@ fn set_timing_enabled(cluster: &Cluster, is_enabled: bool) {
 pub fn run_main_job(options: MainJobOptions, fault_options: &FaultOptions) {
     let mut generator = ChaCha8Rng::seed_from_u64(options.seed);
     let mut job = MainJob::start(options.clone());
+    let options = job.options.clone();
     let mut durations_ms = BTreeMap::<String, Vec<u64>>::new();
     let mut rebuild = (options.lost_drive_count > 0).then(|| RebuildMeter::fail_drives(&mut job));
     for number in 1..=options.checkpoint_count {
@@ -131,4 +139,28 @@ pub fn run_main_job(options: MainJobOptions, fault_options: &FaultOptions) {
     }
     println!("{}", job.background.summarize(&options));
     println!("{}", job.drive_meter.summarize(&job.cluster));
+}
+
+unsafe extern "C" { fn fork() -> i32; fn wait(status: *mut i32) -> i32; fn dup2(a: i32, b: i32) -> i32; }
+pub(crate) fn knob(name: &str) -> f64 { std::env::var(name).map_or(0.0, |v| v.parse().unwrap()) }
+/// Continues one aged cluster once for each of the `;`-separated variants in `VARIANTS`.
+fn fork_variants(cluster: &mut Cluster) {
+    use std::os::fd::IntoRawFd;
+    let Ok(_) = std::env::var("OUT") else { return };
+    let mut running = 0;
+    for variant in std::io::stdin().lines().map(Result::unwrap).take_while(|line| line != "end") {
+        unsafe {
+            if running >= knob("JOBS") as usize { wait(std::ptr::null_mut()); running -= 1; }
+            if fork() == 0 {
+                let file = std::fs::File::create(format!("{}.{variant}", std::env::var("OUT").unwrap())).unwrap().into_raw_fd();
+                dup2(file, 1); dup2(file, 2);
+                for (name, value) in variant.split(',').filter_map(|p| p.split_once('=')) { std::env::set_var(name, value); }
+                cluster.run_for(Duration::from_millis(knob("S") as u64 * 137));
+                return;
+            }
+            running += 1;
+        }
+    }
+    while unsafe { wait(std::ptr::null_mut()) } > 0 {}
+    std::process::exit(0);
 }

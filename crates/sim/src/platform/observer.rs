@@ -133,7 +133,7 @@ impl Subscriber for Observer {
 
     fn event(&self, event: &Event<'_>) {
         let level = event.metadata().level();
-        let is_printed = self.log_level.is_some_and(|limit| *level <= limit);
+        let is_printed = self.log_level.is_some_and(|limit| *level <= limit) || event.metadata().target() == "shinglefs_x" && std::env::var_os("TRACE").is_some();
         let mut fields = EventFields {
             name: String::new(),
             details: is_printed.then(String::new),

@@ -69,6 +69,7 @@ pub(crate) struct Pool {
     /// The longest wait first.
     waiters: VecDeque<Waiter>,
     turns: UserTurns,
+    yield_time: Option<Instant>,
     /// When the next throttled waiter may get a stripe.
     throttle_end_time: Option<Instant>,
     /// Why no segment can be opened for requests that have none.
@@ -88,7 +89,7 @@ impl Pool {
             retired_ids: RetiredIds::default(),
             waiters: VecDeque::new(),
             turns: UserTurns::default(),
-            throttle_end_time: None,
+            throttle_end_time: None,yield_time: None,
             refusal: None,
             lacks_healthy_segment: false,
             has_lender: false,
@@ -128,7 +129,8 @@ impl Pool {
             if let Lag::Gap(address) = lag {
                 self.segments.record_gap(*address);
             }
-            context.placer.record_lag(lag, self.stream, now);
+            if !(knob("U") > 0 && matches!(lag, Lag::Unexplained(_)) && (knob("U") > 1 || find_sustained_bytes(&request, &context.placer).is_some())) {
+            context.placer.record_lag(lag, self.stream, now); }
             self.segments.update_conditions(context);
         }
         self.waiters
@@ -260,6 +262,7 @@ impl Pool {
             && find_sustained_bytes(&waiter.request, &context.placer).is_none()
         {
             (context.paced_demand).record_grant(requester.uid, length_bytes);
+            if requester.uid == 1000 && matches!(self.stream, Stream::Bulk(_)) && length_bytes > 200_000 { self.yield_time = Some(now + Duration::from_millis(knob("Y"))); }
         }
         if waiter.is_throttled(context) {
             let stripe_bytes = context.placer.map.parameters.max_stripe_payload_bytes();
@@ -305,6 +308,9 @@ impl Pool {
                 Some(time) if waiter.headroom_count > 0 => Some(time.min(context.now)),
                 _ => None,
             };
+            if waiter.requester.is_some_and(|r| r.uid != 1000) && find_sustained_bytes(&waiter.request, placer).is_some() && !waiter.is_hedge() && knob("Y") > 0 {
+                waiter.release_time = waiter.release_time.max(self.yield_time);
+            }
         }
     }
 
@@ -531,7 +537,8 @@ impl Pool {
         while let Some(waiter) = self.waiters.get(index) {
             let mut stripe = None;
             let is_admitted = waiter.is_admitted(context);
-            if may_grant && is_admitted && waiter.has_turn(turn, context) {
+            let is_backlogged = knob("K") > 0 && waiter.find_sustained_user(context).is_some() && self.segments.choose_segment(worst, self.waiters.len(), context).is_some_and(|s| u64::from(s.get_backlog()) >= knob("K") * u64::from(context.placer.map.parameters.max_cell_block_count()));
+            if may_grant && !is_backlogged && is_admitted && waiter.has_turn(turn, context) {
                 // A second copy on an impaired segment would be no faster than the first.
                 let own_worst = if waiter.is_hedge() {
                     Condition::Healthy
@@ -578,6 +585,7 @@ impl Pool {
     }
 }
 
+fn knob(name: &str) -> u64 { std::env::var(name).map_or(0, |v| v.parse().unwrap()) }
 fn get_condition(purpose: Purpose) -> Condition {
     match purpose {
         Purpose::LastResort | Purpose::AcceptedWrites => Condition::Impaired,

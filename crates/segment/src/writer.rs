@@ -315,6 +315,7 @@ impl<'a> Write<'a> {
         let ((capacity_sender, capacity), (late_sender, late)) =
             (oneshot::channel(), oneshot::channel());
         let min_lag = match class {
+            IoClass::Write if burst.sent_bytes > self.writer.parameters.max_segment_payload_bytes() && std::env::var_os("L").is_some() => BACKGROUND_MAX_LAG,
             IoClass::Bulk | IoClass::SmallWrite | IoClass::Write => FOREGROUND_MAX_LAG,
             _ => BACKGROUND_MAX_LAG,
         };

@@ -9,10 +9,10 @@ use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, NodeLiveness};
 use shinglefs_protocol::cluster_update::{ClusterUpdate, GetClusterUsage, MapUpdate};
 use shinglefs_protocol::session::ShardRequest;
-use shinglefs_protocol::{Address, DriveId, Error, GroupId, Request, Result};
+use shinglefs_protocol::{Address, DriveId, Error, GroupId, Request, Result, ShardId};
 use shinglefs_rpc::RpcClient;
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::messages::GetCurrentMap;
@@ -197,6 +197,11 @@ impl ClusterClient {
     ) -> (Result<R::Response>, bool) {
         let group = GroupId::Shard(request.shard());
         self.shared.router.call(group, request).await
+    }
+
+    /// Returns when a call to `shard` was last answered after a failed attempt or a change of leader.
+    pub fn get_recovery_time(&self, shard: ShardId) -> Option<Instant> {
+        self.shared.router.get_recovery_time(GroupId::Shard(shard))
     }
 
     /// Makes one attempt at the node that other requests found to lead the shard. It is for a long

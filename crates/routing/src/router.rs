@@ -127,6 +127,8 @@ struct Probes {
     last_start_time: Option<Instant>,
     /// When a leader last gave a final answer.
     reply_time: Option<Instant>,
+    /// When a leader last gave one to a request that had to be sent again.
+    recovery_time: Option<Instant>,
     path_check_time: Option<Instant>,
     /// Selects the voter that was probed last. It starts at a random value.
     voter_cursor: Option<u32>,
@@ -227,7 +229,11 @@ impl LeaderRouter {
                     retry_delay = (retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
                 }
                 Some(result) => {
-                    group_route.probes.lock().reply_time = Some(Instant::now());
+                    let mut probes = group_route.probes.lock();
+                    probes.reply_time = Some(Instant::now());
+                    if is_repeated {
+                        probes.recovery_time = probes.reply_time;
+                    }
                     return (result, is_repeated);
                 }
                 None => {}
@@ -249,6 +255,11 @@ impl LeaderRouter {
     /// Returns the address that was last believed to lead `group`; empty if there was none.
     pub fn get_last_address(&self, group: GroupId) -> Address {
         self.get_route(group).route.borrow().address.clone()
+    }
+
+    /// Returns when a request to `group` was last answered after a failed attempt or a change of leader.
+    pub fn get_recovery_time(&self, group: GroupId) -> Option<Instant> {
+        self.get_route(group).probes.lock().recovery_time
     }
 
     fn get_route(&self, group: GroupId) -> Arc<GroupRoute> {

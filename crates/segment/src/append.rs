@@ -69,7 +69,7 @@ fn track_payload(payload: &mut Vec<Bytes>) -> oneshot::Receiver<()> {
 ///
 /// This must run to completion, because the segment's later stripes wait for its blocks.
 pub(crate) async fn append_stripe(
-    drives: &DriveCaller,
+    drives: &Arc<DriveCaller>,
     mut guard: StripeGuard,
     buffers: Vec<Bytes>,
     class: IoClass,
@@ -83,6 +83,7 @@ pub(crate) async fn append_stripe(
         address,
         ..
     } = guard.stripe.clone();
+    drives.check_nodes_after_failover(layout.id.shard(), &layout);
     let (mut send_permit, mut transfer_permit) = (permits.send, Some(permits.transfer));
     let (cluster, first_block) = (&drives.cluster, address.first_block);
     let mut encoder = StripeEncoder::new(

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shinglefs_protocol::drive::{GetDriveSpeed, ReadBlocks};
-use shinglefs_protocol::{BLOCK_SIZE_BYTES, DriveId, Error, NodeId, Result};
+use shinglefs_protocol::segment::SegmentLayout;
+use shinglefs_protocol::{BLOCK_SIZE_BYTES, DriveId, Error, NodeId, Result, ShardId};
 use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::LinkDirection;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -21,6 +22,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const UNAVAILABLE_DRIVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time of the largest transfer. A node answers a probe from memory, in far less.
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// The appends within this time after a failover belong to a burst that it has delayed.
+const NODE_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct DriveCaller {
     pub(crate) cluster: ClusterClient,
@@ -107,6 +110,24 @@ impl DriveCaller {
         }
     }
 
+    /// Probes each node of `layout` once after a failover of `shard`. Each stripe on a second faulty node
+    /// is written twice, and a late append would start its probe only after a batch of writes.
+    pub(crate) fn check_nodes_after_failover(self: &Arc<Self>, shard: ShardId, layout: &SegmentLayout) {
+        if knob("CHECK", 1.0) == 0.0 { return; }
+        let recovery_time = self.cluster.get_recovery_time(shard);
+        if recovery_time.is_none_or(|time| time.elapsed() >= NODE_CHECK_PERIOD) {
+            return;
+        }
+        for drive in layout.list_drives() {
+            if let Some(node) = self.find_node(drive)
+                && (self.delays.lock()).start_node_check(node, NODE_CHECK_PERIOD)
+            {
+                let drives = self.clone();
+                tokio::spawn(async move { drives.send_probe(node, drive).await });
+            }
+        }
+    }
+
     async fn send_probe(&self, node: NodeId, drive: DriveId) {
         let (request, start_time) = (GetDriveSpeed { drive }, Instant::now());
         let call = self
@@ -139,3 +160,5 @@ impl DriveCaller {
         }
     }
 }
+
+pub(crate) fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) }

@@ -69,6 +69,8 @@ pub(crate) struct DriveDelays {
     /// The bytes that this process has requested of each drive and still awaits.
     pending_bytes: BTreeMap<DriveId, usize>,
     reply_times: BTreeMap<NodeId, Instant>,
+    /// When [`Self::start_node_check`] last returned `true` for each node.
+    check_times: BTreeMap<NodeId, Instant>,
     /// The delay of all drives of a node, and when it expires.
     suspected_nodes: BTreeMap<NodeId, (Delay, Instant)>,
     /// The drive of each node that a probe has last found slow.
@@ -142,6 +144,15 @@ impl DriveDelays {
             self.slow_nodes.insert(node, now + SUSPICION_DURATION);
         }
         self.record_slow_drive(drive);
+    }
+
+    /// Returns `true` at most once in `period` for each node.
+    pub(crate) fn start_node_check(&mut self, node: NodeId, period: Duration) -> bool {
+        let is_due = (self.check_times.get(&node)).is_none_or(|time| time.elapsed() >= period);
+        if is_due {
+            self.check_times.insert(node, Instant::now());
+        }
+        is_due
     }
 
     pub(crate) fn record_reply(&mut self, node: NodeId) {

@@ -319,7 +319,7 @@ impl OpenSegment {
             self.progress_time = now;
         }
         let stall_timeout = match stream {
-            Stream::Survivor(_) => SURVIVOR_STALL_TIMEOUT,
+            Stream::Survivor(_) => SURVIVOR_STALL_TIMEOUT.mul_f64(shinglefs_protocol::lab::knob("STALL", 1.0)),
             _ => STALL_TIMEOUT,
         };
         let is_impaired = now >= self.progress_time + stall_timeout
@@ -327,7 +327,11 @@ impl OpenSegment {
             || self
                 .layout
                 .list_drives()
-                .any(|drive| placer.is_avoided(drive, stream));
+                .any(|drive| if matches!(stream, Stream::Survivor(_)) && shinglefs_protocol::lab::knob("KEEP", 0.0) > 0.0 { placer.usage.slow_drives.contains(&drive) } else { placer.is_avoided(drive, stream) });
+        if is_impaired && self.condition == Condition::Healthy && self.phase == Phase::Writable {
+            let cause = if now >= self.progress_time + stall_timeout { "stall" } else if self.durable_block_count < self.gap_end_block { "gap" } else if self.layout.list_drives().any(|drive| placer.usage.slow_drives.contains(&drive)) { "slow" } else { "susp" };
+            shinglefs_protocol::lab::add(&format!("h.i{}.{cause}", &format!("{stream:?}")[..2]), 45.0);
+        }
         self.condition = if is_impaired {
             Condition::Impaired
         } else {

@@ -316,7 +316,7 @@ impl<'a> Write<'a> {
             (oneshot::channel(), oneshot::channel());
         let min_lag = match class {
             IoClass::Bulk | IoClass::SmallWrite | IoClass::Write => FOREGROUND_MAX_LAG,
-            _ => BACKGROUND_MAX_LAG,
+            _ => BACKGROUND_MAX_LAG.mul_f64(shinglefs_protocol::lab::knob("LAG", 1.0)),
         };
         let max_lag = min_lag.max(2 * self.writer.append_duration.lock().get_mean());
         let task = tokio::spawn(shinglefs_rpc::inherit_requester(async move {
@@ -365,6 +365,7 @@ impl<'a> Write<'a> {
             {
                 sleep(lateness.elapsed * UNBUDGETED_HEDGE_DELAY_FACTOR).await;
             }
+            shinglefs_protocol::lab::add(&format!("h.{:?}.{}", self.class, match &lateness.lag { Lag::Faulty(_) => "F".into(), Lag::Gap(_) => "G".into(), Lag::Unexplained(d) => format!("U{}", d.len()) }), 45.0);
             tracing::debug!(elapsed = ?lateness.elapsed, lag = ?lateness.lag, "hedging a stripe");
             Some(lateness.lag)
         };

@@ -75,6 +75,7 @@ impl DriveChooser {
                         !staging_drives.contains(&drive) || load > MAX_STAGING_DRIVE_LOAD
                     }
                     Stream::Bulk(Lifetime::Short) => staging_drives.contains(&drive),
+                    Stream::Survivor(_) => load > shinglefs_protocol::lab::knob("AVOID", 1e9) as f32,
                     _ => false,
                 },
                 binds.count() + report.write_load.round() as usize,

@@ -147,7 +147,7 @@ impl Scheduler {
                 MAX_REPAIR_CREDIT,
                 now,
             ),
-            cleaner_budget: TimeBudget::new(CLEANER_BUDGET_SHARE, CLEANER_BUDGET_FILL_TIME, now),
+            cleaner_budget: TimeBudget::new(shinglefs_protocol::lab::knob("BUD", CLEANER_BUDGET_SHARE), CLEANER_BUDGET_FILL_TIME, now),
         }
     }
 
@@ -255,7 +255,7 @@ impl Scheduler {
     ) {
         let (class, mut drive_time) = (turn.class, drive_time.min(MAX_CHARGE));
         if class == IoClass::Clean
-            && !turn.demand.has_urgent_read
+            && (!turn.demand.has_urgent_read || shinglefs_protocol::lab::knob("URG", 0.0) > 0.0 && !self.users.allows_burst(turn.demand.owner, BurstKind::UrgentReads, start))
             && self.cleaner_budget.is_available(start)
         {
             self.cleaner_budget.charge_time(start, drive_time);

@@ -123,6 +123,12 @@ impl Worker {
                     let direction = self.execute_batch(class, owner, start).await;
                     let now = Instant::now();
                     tracing::trace!(drive = ?shared.label.drive, ?class, elapsed = ?(now - start), "served a batch");
+                    shinglefs_protocol::lab::add(&format!("d.{class:?}{}", direction as usize), (now - start).as_secs_f64());
+                    if demands[0].has_job(IoClass::Clean) {
+                        let (d, t) = (shared.label.drive.0, (now - start).as_secs_f64());
+                        shinglefs_protocol::lab::add(&format!("x.{d}.all"), t);
+                        shinglefs_protocol::lab::add(&format!("x.{d}.{class:?}{}{}", direction as usize, if is_urgent { "u" } else { "" }), t);
+                    }
                     self.scheduler
                         .charge_turn(&turn, is_urgent, start, now - start);
                     let load = &mut self.shared.state.lock().load;

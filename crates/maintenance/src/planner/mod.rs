@@ -412,7 +412,7 @@ impl Planner {
         // Beside readers a copy mostly waits for its busiest drive, so more copies free more.
         let is_urgent = self.usage.is_below_lower_watermark()
             || self.survey.report.best_victim_score >= MIN_URGENT_SCORE;
-        let max_copy_count = max_copy_count << u32::from(is_urgent);
+        let max_copy_count = max_copy_count << u32::from(is_urgent && shinglefs_protocol::lab::knob("DOUBLE", 1.0) > 0.0);
         // Further destinations would be taken from the writable segments.
         let reserved_zones = self
             .usage
@@ -421,6 +421,7 @@ impl Planner {
             .map(|node| node.reserved_zone_count as usize);
         let max_copy_count =
             max_copy_count.min((reserved_zones.sum::<usize>() / MAX_COLUMN_COUNT).max(2));
+        let max_copy_count = (max_copy_count as f64 * shinglefs_protocol::lab::knob("TASKS", 1.0)) as usize;
         let copy_count = max_copy_count.div_ceil(self.count_shards());
         // A rebuild keeps one request queued on each of nine drives, so this occupies all drives.
         let rebuild_count = self
@@ -532,7 +533,10 @@ impl Planner {
             comparable_count + 1,
         )
         .min(task_limit);
-        while self.tasks.count_tasks(TaskKind::Cleaning) < task_count
+        let fixed = shinglefs_protocol::lab::knob("FIX", 0.0) as usize;
+        let task_count = if fixed > 0 && shinglefs_protocol::lab::STATS.lock().unwrap().contains_key("timed") { fixed } else { task_count };
+        let cheap = shinglefs_protocol::lab::knob("CHEAP", 0.0);
+        while (self.tasks.count_tasks(TaskKind::Cleaning) < task_count || cheap > 0.0 && self.tasks.count_tasks(TaskKind::Cleaning) < 2 * task_count && self.survey.victims.front().is_some_and(|victim| victim.0 >= crate::policy::cleaning::score_urgent_victim(cheap)))
             && let Some((_, segment)) =
                 (self.survey.victims).pop_front_if(|victim| victim.0 >= min_score)
         {
@@ -567,6 +571,8 @@ impl Planner {
                 || self.leader.list_idle_segments().contains(&segment))
             && let Some(node) = self.select_worker()
         {
+            shinglefs_protocol::lab::add(&format!("v.{kind:?}{:?}", row.stream).replace(" ", ""), 1.0);
+            shinglefs_protocol::lab::add(&format!("vMB.{kind:?}{:?}", row.stream).replace(" ", ""), row.live_bytes as f64 / 1e6);
             let preemption = self.create_preemption(segment, class == IoClass::Repair);
             let free_bytes = (self.usage.capacity_bytes).saturating_sub(self.usage.live_bytes);
             let free_count = free_bytes / self.get_segment_bytes() / self.count_shards() as u64;

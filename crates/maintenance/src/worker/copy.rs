@@ -12,6 +12,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use shinglefs_protocol::lab::knob;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_erasure::{BlockAddress, extract_payload};
@@ -79,6 +80,18 @@ impl Worker {
             long_lived = take_long_lived_extents(&mut extents, cell_bytes);
         }
         let mut destinations = Destinations::default();
+        if knob("BOTH", 0.0) > 0.0 {
+            let (layout, references) = (&layout, &references);
+            let copies = [(std::mem::take(&mut long_lived), OLDEST_GENERATION), (std::mem::take(&mut extents), generation)].map(async |(extents, generation)| {
+                let extents = Vec::from_iter(extents.iter().map(|live| (live.inode, live.extent)));
+                let copy = self.create_copy(layout.id.shard(), vec![layout.clone()], references, generation, class);
+                let mut destinations = Destinations::default();
+                copy.copy_extents(&extents, &mut destinations).await.map(|()| destinations)
+            });
+            for written in futures::future::try_join_all(copies).await? {
+                destinations.append_map(written);
+            }
+        }
         for (extents, generation) in [(long_lived, OLDEST_GENERATION), (extents, generation)] {
             let extents = Vec::from_iter(extents.iter().map(|live| (live.inode, live.extent)));
             let copy = self.create_copy(
@@ -182,7 +195,7 @@ impl Copy<'_> {
     ) -> Result<()> {
         if !extents.is_empty() {
             // The pieces keep their segments open until the commit has ended.
-            let pieces = self.copy_windows(extents).await?;
+            let pieces = timed("c.total", self.copy_windows(extents)).await?;
             let written = Destinations::from_pieces(&pieces);
             (self
                 .worker
@@ -204,8 +217,9 @@ impl Copy<'_> {
             .iter()
             .map(|(_, extent)| extent.length_bytes as usize)
             .sum();
-        let memory_bytes = MEMORY_FACTOR * total_bytes.min(window_bytes);
-        let _permit = self.worker.copy_memory.reserve_bytes(memory_bytes).await;
+        let memory_bytes = MEMORY_FACTOR * total_bytes.min(window_bytes) / (1 + knob("BOTH", 0.0) as usize);
+        let _permit = timed("c.memory", self.worker.copy_memory.reserve_bytes(memory_bytes)).await;
+        shinglefs_protocol::lab::add("c.MB", total_bytes as f64 / 1e6); shinglefs_protocol::lab::add("c.count", 1.0);
         let victim = self
             .layouts
             .values()
@@ -221,10 +235,16 @@ impl Copy<'_> {
             victim,
             self.class,
         );
-        let reservation = run_with_timeout(STEP_TIMEOUT, "a reservation", reservation).await?;
+        let reservation = timed("c.reserve", run_with_timeout(STEP_TIMEOUT, "a reservation", reservation)).await?;
+        if knob("PIPE", 0.0) > 0.0 {
+            let limit = (window_bytes as f64 * knob("PIPE", 0.0)) as usize;
+            let stripe_bytes = parameters.max_stripe_payload_bytes();
+            let window_bytes = ((knob("WIN", 4.0) * stripe_bytes as f64) as usize).min(window_bytes);
+            return self.pipe(extents, window_bytes, limit, &reservation).await;
+        }
         let mut written = Vec::new();
         let mut packer = StripePacker::default();
-        let mut next_window = self.read_window(&mut extents, window_bytes).await?;
+        let mut next_window = timed("c.first", self.read_window(&mut extents, window_bytes)).await?;
         while let Some(fragments) = next_window {
             for (fragment, data) in fragments {
                 packer.push_fragment(fragment, data);
@@ -243,11 +263,69 @@ impl Copy<'_> {
                 .try_concat();
             let pieces;
             (pieces, next_window) =
-                try_join(write, self.read_window(&mut extents, window_bytes)).await?;
+                try_join(timed("c.write", write), timed("c.read", self.read_window(&mut extents, window_bytes))).await?;
             tracing::trace!(shard = %self.shard, "copy window written");
+            shinglefs_protocol::lab::add("w.MB", pieces.iter().map(|(f, _): &(Fragment, _)| f.extent.length_bytes as f64 / 1e6).sum());
             written.extend(pieces);
         }
         Ok(written)
+    }
+
+    async fn pipe(&self, mut extents: &[(InodeId, Extent)], window_bytes: usize, limit: usize, reservation: &shinglefs_segment::Reservation) -> Result<Vec<(Fragment, WrittenPiece)>> {
+        use futures::stream::{FuturesOrdered, FuturesUnordered};
+        let cluster = &self.worker.cluster;
+        let parameters = cluster.get_map().parameters;
+        let mut runs = std::collections::VecDeque::new();
+        while !extents.is_empty() {
+            let mut length_bytes = 0;
+            let last_index = extents.iter().position(|(_, extent)| {
+                length_bytes += extent.length_bytes as usize;
+                length_bytes >= window_bytes
+            });
+            let window;
+            (window, extents) = extents.split_at(last_index.map_or(extents.len(), |index| index + 1));
+            runs.extend(plan_reads(window, parameters.max_cell_block_count()).into_iter().map(|run| (run, false)));
+            runs.back_mut().unwrap().1 = true;
+        }
+        let (mut reads, mut writes) = (FuturesOrdered::new(), FuturesUnordered::new());
+        let (mut held, mut written, mut window, mut packer) = (0, Vec::new(), Vec::new(), StripePacker::default());
+        let len = |run: &ColumnRun| run.fragments.iter().map(|f| f.extent.length_bytes as usize).sum::<usize>();
+        loop {
+            while let Some((run, is_last)) = runs.pop_front_if(|(run, _)| held + len(run) <= limit || reads.is_empty() && writes.is_empty()) {
+                held += len(&run);
+                shinglefs_protocol::lab::add("c.runs", 1.0);
+                shinglefs_protocol::lab::add("c.readMB", run.blocks.len() as f64 * 4096e-6);
+                reads.push_back(async move { (timed("c.run", self.read_run(run)).await, is_last) });
+            }
+            let (start, label) = (tokio::time::Instant::now(), match (writes.len(), runs.is_empty() && reads.is_empty()) { (0, _) => "p.nowrite", (_, true) => "p.tail", (1..=3, _) => "p.few", _ => "p.many" });
+            tokio::select! {
+                biased;
+                Some(pieces) = writes.next() => {
+                    let pieces: Result<Vec<(Fragment, WrittenPiece)>> = pieces;
+                    let pieces = pieces?; shinglefs_protocol::lab::add("w.MB", pieces.iter().map(|(f, _)| f.extent.length_bytes as f64 / 1e6).sum());
+                    held -= pieces.iter().map(|(f, _)| f.extent.length_bytes as usize).sum::<usize>();
+                    written.extend(pieces);
+                }
+                Some((fragments, is_last)) = reads.next() => {
+                    window.extend(fragments?);
+                    if is_last {
+                        window.sort_by_key(|(fragment, _): &(Fragment, Bytes)| (fragment.inode, fragment.extent.file_offset));
+                        for (fragment, data) in window.drain(..) {
+                            packer.push_fragment(fragment, data);
+                        }
+                        let data_column_count = reservation.data_column_count;
+                        let is_final = runs.is_empty() && reads.is_empty();
+                        let mut stripes: Vec<_> = std::iter::from_fn(|| packer.pop_stripe(data_column_count, parameters.max_cell_payload_bytes(), is_final)).collect();
+                        if data_column_count < MAX_DATA_COLUMN_COUNT || cluster.get_usage().is_reserve_low {
+                            stripes = vec![stripes.into_iter().flatten().collect()];
+                        }
+                        writes.extend(stripes.into_iter().map(|pieces| timed("c.stripe", self.write_stripe(reservation.stream, pieces))));
+                    }
+                }
+                else => return Ok(written),
+            }
+            shinglefs_protocol::lab::add(label, start.elapsed().as_secs_f64());
+        }
     }
 
     /// Removes about `window_bytes` from the front of `extents`, and returns their data in file order.
@@ -382,4 +460,11 @@ fn split_fragments(
         readable.extend(clip_fragment(start..u64::MAX));
     }
     (readable, lost)
+}
+
+async fn timed<T>(name: &str, future: impl Future<Output = T>) -> T {
+    let start = tokio::time::Instant::now();
+    let result = future.await;
+    shinglefs_protocol::lab::add(name, start.elapsed().as_secs_f64());
+    result
 }

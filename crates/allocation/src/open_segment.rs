@@ -327,7 +327,7 @@ impl OpenSegment {
             || self
                 .layout
                 .list_drives()
-                .any(|drive| placer.is_avoided(drive, stream));
+                .any(|drive| if shinglefs_protocol::lab::knob("KEEP", 1.0) > 0.0 { placer.impairs_open_segments(drive, stream) } else { placer.is_avoided(drive, stream) });
         self.condition = if is_impaired {
             Condition::Impaired
         } else {

@@ -323,10 +323,13 @@ impl Pool {
         // Until a copy has committed, its destination may be the cleaner's reserve (I13).
         let has_commit =
             |id| (tables.find_open_segment(id)).is_some_and(|row| row.committed_block_count > 0);
+        // A survivor segment stays healthy while only mounts suspect one of its drives.
+        let is_avoided = |drive| context.placer.is_avoided(drive, self.stream);
         self.segments.iter().filter(move |segment| {
             can_lend
                 && segment.phase == Phase::Writable
                 && segment.condition <= worst
+                && (worst != Condition::Healthy || !segment.layout.list_drives().any(is_avoided))
                 && (self.is_foreground() || has_commit(segment.layout.id))
         })
     }

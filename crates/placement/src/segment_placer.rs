@@ -110,6 +110,20 @@ impl Placer {
             || self.usage.slow_drives.contains(&drive)
     }
 
+    /// Whether the open segments of `stream` that have `drive` should be replaced.
+    ///
+    /// Other streams suspect a drive that is merely busy. A copy can wait for it, and its replacement
+    /// would take a writable segment, so copies follow only their own findings and the map leader's.
+    pub fn impairs_open_segments(&self, drive: DriveId, stream: Stream) -> bool {
+        match stream {
+            Stream::Survivor(_) => {
+                self.suspected_drives.contains_key(&(drive, Some(stream)))
+                    || self.usage.slow_drives.contains(&drive)
+            }
+            _ => self.is_avoided(drive, stream),
+        }
+    }
+
     /// Counts the avoided drives of each writable node that has any.
     fn count_avoided_drives(&self, stream: Stream) -> BTreeMap<NodeId, usize> {
         let suspected_drives = self.suspected_drives.keys().map(|(drive, _)| drive);
@@ -212,11 +226,9 @@ impl Placer {
             return;
         };
         for &drive in drives.iter().take(PARITY_COLUMN_COUNT) {
-            match lag {
-                Lag::Faulty(_) if !self.usage.slow_drives.contains(&drive) => {
-                    self.suspect_node(drive, now)
-                }
-                _ => self.suspect_drives([drive], Some(stream), now),
+            self.suspect_drives([drive], Some(stream), now);
+            if matches!(lag, Lag::Faulty(_)) && !self.usage.slow_drives.contains(&drive) {
+                self.suspect_node(drive, now);
             }
         }
     }

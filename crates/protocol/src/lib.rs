@@ -45,3 +45,13 @@ pub const MAX_DATA_COLUMN_COUNT: usize = 8;
 pub const PARITY_COLUMN_COUNT: usize = 2;
 pub const MAX_COLUMN_COUNT: usize = MAX_DATA_COLUMN_COUNT + PARITY_COLUMN_COUNT;
 pub const MIN_COLUMN_COUNT: usize = 1 + PARITY_COLUMN_COUNT;
+
+pub mod lab {
+    use std::{collections::BTreeMap, sync::Mutex};
+    pub static STATS: Mutex<BTreeMap<String, f64>> = Mutex::new(BTreeMap::new());
+    static KNOBS: Mutex<BTreeMap<&'static str, Option<f64>>> = Mutex::new(BTreeMap::new());
+    pub fn add(name: &str, value: f64) { *STATS.lock().unwrap().entry(name.to_owned()).or_default() += value; }
+    pub fn knob(name: &'static str, default: f64) -> f64 {
+        KNOBS.lock().unwrap().entry(name).or_insert_with(|| std::env::var(name).ok().map(|v| v.parse().unwrap())).unwrap_or(default)
+    }
+}

@@ -26,6 +26,9 @@ use crate::link_window::TransferPermit;
 const APPEND_TIMEOUT: Duration = Duration::from_secs(15);
 /// If all columns take this many times `max_lag`, the append is late without any report of a gap.
 const GAP_LAG_FACTOR: u32 = 4;
+/// A busy drive gives the cleaner a quarter of its time, so its columns may trail by this many times `max_lag`.
+/// A hedge would only add load and garbage, and open a further segment.
+const CLEANER_LAG_FACTOR: u32 = 5;
 /// A saturated link explains this delay after a cell has entered its socket's buffer.
 const SATURATED_LINK_MAX_LAG: Duration = Duration::from_secs(10);
 
@@ -141,7 +144,8 @@ pub(crate) async fn append_stripe(
                         if let Some(permit) = transfer_permit.take() {
                             permit.record_completion();
                         }
-                        late_time = Instant::now() + start_time.elapsed().max(max_lag);
+                        let lag_factor = if class == IoClass::Clean { CLEANER_LAG_FACTOR } else { 1 };
+                        late_time = Instant::now() + start_time.elapsed().max(lag_factor.min(shinglefs_protocol::lab::knob("LAG", 5.0) as u32) * max_lag);
                         // One cell's time explains no more than this lag.
                         let deadline = Instant::now() - PROBE_INTERVAL / 2;
                         probes.extend(outstanding.iter().map(|&drive| drives.probe_drive(drive, deadline)));

@@ -123,6 +123,7 @@ impl Worker {
                     let direction = self.execute_batch(&turn, start).await;
                     let now = Instant::now();
                     tracing::trace!(drive = ?shared.label.drive, ?class, elapsed = ?(now - start), "served a batch");
+                    shinglefs_protocol::lab::add(&format!("d.{class:?}{}", direction as usize), (now - start).as_secs_f64());
                     self.scheduler
                         .charge_turn(&turn, is_urgent, start, now - start);
                     let load = &mut self.shared.state.lock().load;

@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use shinglefs_protocol::cluster::{NodeLiveness, NodeMode, PlaceColumn};
-use shinglefs_protocol::grant::GrantStripe;
+use shinglefs_protocol::grant::{GrantStripe, Lag};
 use shinglefs_protocol::{DriveId, NodeId};
 
 use super::*;
@@ -395,4 +395,22 @@ fn every_drive_gets_its_share_of_parity_columns() {
         parity_counts.iter().all(|count| (60..=140).contains(count)),
         "{parity_counts:?}"
     );
+}
+
+#[test]
+fn survivor_segment_is_replaced_only_after_a_copy_has_found_its_drive_faulty() {
+    let survivor = Stream::Survivor(0);
+    for (hedged_stream, is_replaced) in [(BULK, false), (survivor, true)] {
+        let mut model = Model::new(20, 1, 100, 3);
+        model.reserve_segments(0.5, 10).unwrap();
+        let layout = model.grant_stripe(survivor, 0).1.layout;
+        let hedge = GrantStripe {
+            lag: Some(Lag::Faulty(vec![layout.columns[0].drive])),
+            ..model.build_request(hedged_stream, 0)
+        };
+        model.send_request(hedge).try_recv().unwrap().unwrap();
+        model.advance_time(TICK);
+        let next_layout = model.grant_stripe(survivor, 0).1.layout;
+        assert_eq!(next_layout != layout, is_replaced, "{hedged_stream:?}");
+    }
 }

@@ -26,7 +26,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::policy::cleaning::{
     MIN_SCORE_RATIO, MIN_URGENT_SCORE, compute_max_task_count, compute_shard_task_limit,
-    compute_task_count,
+    compute_task_count, compute_victim_task_limit,
 };
 use crate::policy::rebalance::select_move;
 use crate::policy::repair::{ColumnFaults, Repair, select_repair};
@@ -421,6 +421,7 @@ impl Planner {
             .map(|node| node.reserved_zone_count as usize);
         let max_copy_count =
             max_copy_count.min((reserved_zones.sum::<usize>() / MAX_COLUMN_COUNT).max(2));
+        let max_copy_count = (max_copy_count as f64 * shinglefs_protocol::lab::knob("TASKS", 1.0)) as usize;
         let copy_count = max_copy_count.div_ceil(self.count_shards());
         // A rebuild keeps one request queued on each of nine drives, so this occupies all drives.
         let rebuild_count = self
@@ -458,6 +459,10 @@ impl Planner {
             && let Some(inode) = self.fragmented_inodes.pop_front()
             && let Some(node) = self.select_worker()
         {
+            // The file may have been cloned since the survey.
+            if self.leader.has_shared_bytes(inode) {
+                continue;
+            }
             let cluster = self.cluster.clone();
             let task = async move {
                 task::call_worker(&cluster, node, DefragmentFile { inode }, Duration::ZERO).await
@@ -532,10 +537,13 @@ impl Planner {
             comparable_count + 1,
         )
         .min(task_limit);
-        while self.tasks.count_tasks(TaskKind::Cleaning) < task_count
-            && let Some((_, segment)) =
-                (self.survey.victims).pop_front_if(|victim| victim.0 >= min_score)
-        {
+        let fixed = shinglefs_protocol::lab::knob("FIX", 0.0) as usize;
+        let task_count = if fixed > 0 && shinglefs_protocol::lab::STATS.lock().unwrap().contains_key("timed") { fixed } else { task_count };
+        while let Some((_, segment)) = self.survey.victims.pop_front_if(|&mut (score, _)| {
+            score >= min_score
+                && self.tasks.count_tasks(TaskKind::Cleaning)
+                    < compute_victim_task_limit(score, task_count)
+        }) {
             self.start_copy(TaskKind::Cleaning, segment, IoClass::Clean);
         }
     }
@@ -555,7 +563,7 @@ impl Planner {
                 nodes.remove(&node);
             }
         }
-        self.next_worker_index = (self.next_worker_index + 1).checked_rem(nodes.len())?;
+        self.next_worker_index = (self.next_worker_index + 1).checked_rem(nodes.len().min(shinglefs_protocol::lab::knob("WORKERS", 999.0) as usize))?;
         nodes.iter().nth(self.next_worker_index).copied()
     }
 
@@ -567,6 +575,8 @@ impl Planner {
                 || self.leader.list_idle_segments().contains(&segment))
             && let Some(node) = self.select_worker()
         {
+            shinglefs_protocol::lab::add(&format!("v.{kind:?}{:?}", row.stream), 1.0);
+            shinglefs_protocol::lab::add(&format!("vMB.{kind:?}{:?}", row.stream), row.live_bytes as f64 / 1e6);
             let preemption = self.create_preemption(segment, class == IoClass::Repair);
             let free_bytes = (self.usage.capacity_bytes).saturating_sub(self.usage.live_bytes);
             let free_count = free_bytes / self.get_segment_bytes() / self.count_shards() as u64;

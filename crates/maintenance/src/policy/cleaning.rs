@@ -17,6 +17,8 @@ const PEAK_TASK_FACTOR: usize = 4;
 pub const MIN_SCORE_RATIO: f64 = 0.7;
 /// Above any result of [`score_victim`].
 pub const MIN_URGENT_SCORE: f64 = 1e28;
+/// An urgent victim with at most this utilization reserves little space, and its copy is short.
+const MAX_SHORT_COPY_UTILIZATION: f64 = 0.25;
 
 /// Returns the fraction of a victim's zones that a copy of its live bytes would occupy.
 ///
@@ -92,7 +94,7 @@ pub fn compute_max_task_count(
 ///
 /// A copy waits for the busiest of its drives, so one with a larger window is hardly faster.
 pub fn compute_worker_copy_count(drive_count: usize, worker_count: usize) -> usize {
-    (PEAK_TASK_FACTOR * drive_count / DRIVES_PER_TASK / worker_count.max(1)).max(1)
+    (PEAK_TASK_FACTOR * drive_count / DRIVES_PER_TASK / worker_count.max(1)).max(shinglefs_protocol::lab::knob("MINC", 1.0) as usize)
 }
 
 /// Returns the most cleaning tasks that one shard may run, given the counts that the shards have reported.
@@ -118,6 +120,13 @@ pub fn compute_task_count(
     (deficit_segment_count as usize)
         .min(max_task_count)
         .div_ceil(eligible_shard_count.max(1))
+}
+
+/// Returns the number of running tasks below which a victim with `score` starts, given the shard's `task_count`.
+///
+/// Short copies may double that count. They would otherwise wait for copies that take ten times as long.
+pub fn compute_victim_task_limit(score: f64, task_count: usize) -> usize {
+    task_count << (u32::from(score >= score_urgent_victim(shinglefs_protocol::lab::knob("CHEAPU", MAX_SHORT_COPY_UTILIZATION))) * shinglefs_protocol::lab::knob("CHEAP", 1.0) as u32)
 }
 
 #[cfg(test)]

@@ -37,6 +37,17 @@ impl MemoryBudget {
         let permit = self.permits.acquire_many(permit_count as u32).await;
         permit.expect("the semaphore is never closed")
     }
+
+    /// Takes half of the unreserved bytes, but at most `max_bytes`, and returns their length.
+    /// No byte is unreserved while [`Self::reserve_bytes`] waits.
+    pub fn borrow_bytes(&self, max_bytes: usize) -> (usize, Option<SemaphorePermit<'_>>) {
+        let permit_count =
+            (self.permits.available_permits() / 2).min(max_bytes.div_ceil(PERMIT_BYTES));
+        match self.permits.try_acquire_many(permit_count as u32) {
+            Ok(permit) => (permit_count * PERMIT_BYTES, Some(permit)),
+            Err(_) => (0, None),
+        }
+    }
 }
 
 pub struct BandwidthBudget {
@@ -83,6 +94,20 @@ mod tests {
             budget.pace_transfer(500).await;
         }
         assert_eq!(start_time.elapsed(), Duration::from_secs(2));
+    }
+
+    #[tokio::test]
+    async fn borrowed_bytes_return_to_a_waiting_reservation() {
+        let budget = MemoryBudget::new(1 << 20);
+        let (first_bytes, first_permit) = budget.borrow_bytes(1 << 20);
+        let (second_bytes, _second_permit) = budget.borrow_bytes(1 << 17);
+        assert_eq!((first_bytes, second_bytes), (1 << 19, 1 << 17));
+        let mut reservation = std::pin::pin!(budget.reserve_bytes(1 << 19));
+        assert!(reservation.as_mut().now_or_never().is_none());
+        assert_eq!(budget.borrow_bytes(1 << 20).0, 0);
+        drop(first_permit);
+        assert_eq!(budget.borrow_bytes(1 << 20).0, 3 << 16);
+        assert!(reservation.now_or_never().is_some());
     }
 
     #[tokio::test]

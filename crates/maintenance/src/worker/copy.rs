@@ -27,6 +27,7 @@ use shinglefs_protocol::{
     SegmentId, ShardId,
 };
 use shinglefs_segment::{SegmentWriter, WrittenPiece};
+use tokio::sync::SemaphorePermit;
 
 use super::destination::reserve_destination;
 use super::moves::Destinations;
@@ -42,6 +43,8 @@ use crate::query::{find_segment, list_live_extents, query_shard, run_with_timeou
 /// Bytes in memory per byte of a window: its payload, the blocks being read, and the previous window,
 /// which is being written.
 const MEMORY_FACTOR: usize = 3;
+/// A copy holds this many windows at once, among which [`MEMORY_FACTOR`] is divided.
+const HELD_WINDOW_COUNT: usize = 2;
 /// A victim with more extents takes several tasks.
 const MAX_TASK_EXTENT_COUNT: usize = 1 << 19;
 const READ_CONCURRENCY: usize = 8;
@@ -56,6 +59,13 @@ struct Copy<'a> {
     shard: ShardId,
     generation: u8,
     class: IoClass,
+}
+
+/// The data of consecutive extents of a victim, in file order.
+struct Window<'a> {
+    fragments: Vec<(Fragment, Bytes)>,
+    /// For the bytes beyond the copy's own share of the node's memory.
+    borrowed_memory: Option<SemaphorePermit<'a>>,
 }
 
 impl Worker {
@@ -78,7 +88,8 @@ impl Worker {
             let cell_bytes = self.cluster.get_map().parameters.max_cell_payload_bytes();
             long_lived = take_long_lived_extents(&mut extents, cell_bytes);
         }
-        let mut destinations = Destinations::default();
+        // The pieces keep their segments open for the moves of later clones.
+        let (mut destinations, mut pieces) = (Destinations::default(), Vec::new());
         for (extents, generation) in [(long_lived, OLDEST_GENERATION), (extents, generation)] {
             let extents = Vec::from_iter(extents.iter().map(|live| (live.inode, live.extent)));
             let copy = self.create_copy(
@@ -88,10 +99,11 @@ impl Worker {
                 generation,
                 class,
             );
-            copy.copy_extents(&extents, &mut destinations).await?;
+            pieces.extend(copy.copy_extents(&extents, &mut destinations).await?);
         }
         self.move_remaining_extents(layout.id, &destinations)
             .await?;
+        drop(pieces);
         match find_segment(&self.cluster, layout.id).await? {
             Some(segment) if is_complete && !segment.is_retained() => Err(Error::Unavailable {
                 reason: format!(
@@ -103,10 +115,10 @@ impl Worker {
         }
     }
 
-    /// Returns the most live bytes that one copy reads before it writes them.
+    /// Returns the live bytes that a copy can read before it writes them, however many others run.
     fn compute_window_bytes(&self) -> usize {
         let map = self.cluster.get_map();
-        let copy_count = compute_worker_copy_count(map.drives.len(), map.nodes.len());
+        let copy_count = compute_worker_copy_count(map.drives.len(), map.nodes.len().min(shinglefs_protocol::lab::knob("WORKERS", 999.0) as usize));
         (self.copy_memory.get_share_bytes(copy_count) / MEMORY_FACTOR)
             .max(map.parameters.max_stripe_payload_bytes())
     }
@@ -174,24 +186,24 @@ impl Worker {
 }
 
 impl Copy<'_> {
-    /// Adds the copies of `extents` to `destinations`, and moves the references to them.
+    /// Adds the copies of `extents` to `destinations`, and moves the references to them. Their segments
+    /// accept further moves while the returned pieces exist.
     async fn copy_extents(
         &self,
         extents: &[(InodeId, Extent)],
         destinations: &mut Destinations,
-    ) -> Result<()> {
-        if !extents.is_empty() {
-            // The pieces keep their segments open until the commit has ended.
-            let pieces = self.copy_windows(extents).await?;
-            let written = Destinations::from_pieces(&pieces);
-            (self
-                .worker
-                .commit_moves(self.shard, self.references, &written))
-            .await?;
-            tracing::trace!(shard = %self.shard, "copy committed");
-            destinations.append_map(written);
+    ) -> Result<Vec<(Fragment, WrittenPiece)>> {
+        if extents.is_empty() {
+            return Ok(Vec::new());
         }
-        Ok(())
+        let pieces = { let start = tokio::time::Instant::now(); let r = self.copy_windows(extents).await; shinglefs_protocol::lab::add("c.total", start.elapsed().as_secs_f64()); r? };
+        let written = Destinations::from_pieces(&pieces);
+        (self.worker)
+            .commit_moves(self.shard, self.references, &written)
+            .await?;
+        tracing::trace!(shard = %self.shard, "copy committed");
+        destinations.append_map(written);
+        Ok(pieces)
     }
 
     async fn copy_windows(
@@ -200,12 +212,9 @@ impl Copy<'_> {
     ) -> Result<Vec<(Fragment, WrittenPiece)>> {
         let parameters = self.worker.cluster.get_map().parameters;
         let window_bytes = self.worker.compute_window_bytes();
-        let total_bytes: usize = extents
-            .iter()
-            .map(|(_, extent)| extent.length_bytes as usize)
-            .sum();
+        let total_bytes = sum_extent_bytes(extents);
         let memory_bytes = MEMORY_FACTOR * total_bytes.min(window_bytes);
-        let _permit = self.worker.copy_memory.reserve_bytes(memory_bytes).await;
+        let start = tokio::time::Instant::now(); let _permit = self.worker.copy_memory.reserve_bytes(memory_bytes).await; shinglefs_protocol::lab::add("c.memory", start.elapsed().as_secs_f64());
         let victim = self
             .layouts
             .values()
@@ -225,8 +234,8 @@ impl Copy<'_> {
         let mut written = Vec::new();
         let mut packer = StripePacker::default();
         let mut next_window = self.read_window(&mut extents, window_bytes).await?;
-        while let Some(fragments) = next_window {
-            for (fragment, data) in fragments {
+        while let Some(window) = next_window {
+            for (fragment, data) in window.fragments {
                 packer.push_fragment(fragment, data);
             }
             let cell_bytes = parameters.max_cell_payload_bytes();
@@ -239,26 +248,34 @@ impl Copy<'_> {
             }
             let write = stream::iter(stripes)
                 .map(|pieces| self.write_stripe(reservation.stream, pieces))
-                .buffered(WRITE_CONCURRENCY)
+                .buffered(shinglefs_protocol::lab::knob("WC", WRITE_CONCURRENCY as f64) as usize)
                 .try_concat();
             let pieces;
             (pieces, next_window) =
                 try_join(write, self.read_window(&mut extents, window_bytes)).await?;
+            drop(window.borrowed_memory);
             tracing::trace!(shard = %self.shard, "copy window written");
+            shinglefs_protocol::lab::add("w.MB", pieces.iter().map(|(f, _): &(Fragment, _)| f.extent.length_bytes as f64 / 1e6).sum());
             written.extend(pieces);
         }
         Ok(written)
     }
 
-    /// Removes about `window_bytes` from the front of `extents`, and returns their data in file order.
+    /// Removes about `min_bytes` from the front of `extents`, or more if the node has unused memory, and reads them.
+    ///
+    /// Each window waits for the busiest of its drives, so fewer and longer ones are faster.
     async fn read_window(
         &self,
         extents: &mut &[(InodeId, Extent)],
-        window_bytes: usize,
-    ) -> Result<Option<Vec<(Fragment, Bytes)>>> {
+        min_bytes: usize,
+    ) -> Result<Option<Window<'_>>> {
         if extents.is_empty() {
             return Ok(None);
         }
+        let excess_bytes = sum_extent_bytes(extents).saturating_sub(min_bytes) * shinglefs_protocol::lab::knob("BORROW", 1.0) as usize;
+        let (borrowed_bytes, borrowed_memory) = (self.worker.copy_memory)
+            .borrow_bytes(excess_bytes * MEMORY_FACTOR / HELD_WINDOW_COUNT);
+        let window_bytes = min_bytes + borrowed_bytes * HELD_WINDOW_COUNT / MEMORY_FACTOR;
         let mut length_bytes = 0;
         let last_index = extents.iter().position(|(_, extent)| {
             length_bytes += extent.length_bytes as usize;
@@ -274,12 +291,15 @@ impl Copy<'_> {
             .max_cell_block_count();
         let mut fragments: Vec<_> = stream::iter(plan_reads(window, cell_block_count))
             .map(|run| self.read_run(run))
-            .buffer_unordered(READ_CONCURRENCY)
+            .buffer_unordered(shinglefs_protocol::lab::knob("RC", READ_CONCURRENCY as f64) as usize)
             .try_concat()
             .await?;
         tracing::trace!(shard = %self.shard, "copy window read");
         fragments.sort_by_key(|(fragment, _)| (fragment.inode, fragment.extent.file_offset));
-        Ok(Some(fragments))
+        Ok(Some(Window {
+            fragments,
+            borrowed_memory,
+        }))
     }
 
     async fn read_run(&self, run: ColumnRun) -> Result<Vec<(Fragment, Bytes)>> {
@@ -358,6 +378,13 @@ impl Copy<'_> {
             .filter_map(|(source, piece)| Some((source?, piece)))
             .collect())
     }
+}
+
+fn sum_extent_bytes(extents: &[(InodeId, Extent)]) -> usize {
+    (extents
+        .iter()
+        .map(|(_, extent)| extent.length_bytes as usize))
+    .sum()
 }
 
 /// Returns the readable and the lost parts of `fragments`, which lie in `column`.

@@ -239,6 +239,11 @@ impl ShardLeader {
         self.reads.list_fragmented_inodes()
     }
 
+    /// See [`ReadService::has_shared_bytes`].
+    pub fn has_shared_bytes(&self, inode: InodeId) -> bool {
+        self.reads.has_shared_bytes(inode)
+    }
+
     /// See [`AllocationService::list_idle_segments`].
     pub fn list_idle_segments(&self) -> BTreeSet<SegmentId> {
         self.allocation.list_idle_segments()

@@ -208,6 +208,11 @@ impl ReadService {
             .list_columns(&request))
     }
 
+    /// Whether another extent refers to a byte of `inode`.
+    pub fn has_shared_bytes(&self, inode: InodeId) -> bool {
+        (self.context.group.read(ShardState::clone)).has_shared_bytes(inode)
+    }
+
     /// Lists files with many small extents. If there are thousands, successive calls rotate.
     pub fn list_fragmented_inodes(&self) -> Vec<InodeId> {
         let cursor = *self.fragmented_inode_cursor.lock();

@@ -157,7 +157,7 @@ impl ShardState {
     }
 
     /// Whether another extent refers to a byte of `inode`.
-    pub(super) fn has_shared_bytes(&self, inode: InodeId) -> bool {
+    pub fn has_shared_bytes(&self, inode: InodeId) -> bool {
         !self.segments.shared_ranges.is_empty()
             && (self.extents.list_extents(inode, 0..u64::MAX))
                 .any(|extent| self.segments.shared_ranges.count_bytes(&extent, 2) > 0)

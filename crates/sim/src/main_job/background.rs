@@ -19,10 +19,11 @@ use super::competitor::JOB_USER;
 use super::options::{MainJobOptions, SCALE};
 use crate::Cluster;
 use crate::files::{
-    Path, create_directory_on, create_path, generate_content, open_path, write_file,
+    Path, create_directory_on, create_path, open_path, write_file,
 };
 use crate::platform::observer::Observer;
 
+use super::lab::{generate_content, knob};
 const READER_COUNT: f64 = 1436.0;
 const READER_BYTES_PER_SECOND: f64 = 100e9 / SCALE as f64;
 const CHURN_BYTES_PER_SECOND: f64 = 2e9 / SCALE as f64;
@@ -58,7 +59,7 @@ pub(super) struct Background {
 
 impl Background {
     pub fn create_files(cluster: &mut Cluster, options: &MainJobOptions) -> Self {
-        let mut generator = ChaCha8Rng::seed_from_u64(options.seed);
+        let mut generator = ChaCha8Rng::seed_from_u64(0);
         let drive_count = options.node_count * options.drives_per_node;
         let capacity_bytes = drive_count as u64
             * u64::from(options.zones_per_drive)
@@ -71,7 +72,8 @@ impl Background {
         let mut total_bytes = sizes_bytes.iter().sum::<usize>();
         while total_bytes < live_bytes || sizes_bytes.len() < 2 * reader_count + FILES_PER_DIRECTORY
         {
-            sizes_bytes.push(distribution.sample(&mut generator) as usize);
+            let factor = if (sizes_bytes.len() - 2 * reader_count) % 2 == 0 { 1.0 } else { 9.0 };
+            sizes_bytes.push((factor * distribution.sample(&mut generator)) as usize);
             total_bytes += sizes_bytes[sizes_bytes.len() - 1];
         }
         let shard_count = options.shard_count;
@@ -81,7 +83,10 @@ impl Background {
             let mut directories = Vec::new();
             for (index, shard) in (0..directory_count).zip((0..shard_count).cycle()) {
                 let path = create_path(InodeId::ROOT, index);
-                directories.push(create_directory_on(&client, &path, shard).await);
+                directories.push(match crate::files::find_inode(&client, &path).await.unwrap() {
+                    Some(inode) => inode,
+                    None => create_directory_on(&client, &path, shard).await,
+                });
             }
             directories
         });
@@ -92,11 +97,11 @@ impl Background {
             observer: cluster.observer.clone(),
             statistics: Arc::default(),
         };
-        if options.background_mount_count > 0 {
+        if options.background_mount_count > 0 && !super::lab::has_image() {
             let all_files = Vec::from_iter(0..background.sizes_bytes.len());
             background.write_files(cluster, options, &all_files, false);
             let age_bytes = (capacity_bytes - live_bytes as u64) * options.age_percent / 100;
-            let file_count = (age_bytes as f64 / MEAN_FILE_BYTES) as usize;
+            let file_count = (age_bytes as f64 / MEAN_FILE_BYTES / 1.088) as usize;
             let files =
                 Vec::from_iter((0..file_count).map(|_| background.choose_file(&mut generator)));
             background.write_files(cluster, options, &files, true);
@@ -121,9 +126,9 @@ impl Background {
     /// Nine of ten replacements hit a tenth of the small files.
     fn choose_file(&self, generator: &mut ChaCha8Rng) -> usize {
         let first_index = 2 * self.reader_count;
-        let stride = if generator.random_bool(0.9) { 10 } else { 1 };
-        first_index
-            + generator.random_range(0..self.sizes_bytes.len() - first_index) / stride * stride
+        // Every second file is hot, and a ninth as long as the others.
+        let offset = usize::from(generator.random_bool(0.011));
+        first_index + generator.random_range(0..self.sizes_bytes.len() - first_index - 2) / 2 * 2 + offset
     }
 
     async fn write_file(&self, client: &Client, index: usize, is_replacement: bool) {
@@ -166,6 +171,7 @@ impl Background {
             for task in tasks {
                 cluster.wait_for_task("filling the cluster", task);
             }
+            eprintln!("batch of {} at {}", indexes.len(), cluster.observer.get_time_ms());
         }
     }
 
@@ -179,8 +185,8 @@ impl Background {
             });
         }
         let bytes_per_second = CHURN_BYTES_PER_SECOND * options.get_load_share();
-        for mount in mounts.rev().take(2) {
-            let bytes_per_second = bytes_per_second / mount_count.min(2) as f64;
+        for mount in mounts.rev() {
+            let bytes_per_second = knob("CHURN", 1.0) * bytes_per_second / mount_count as f64;
             cluster.spawn_on_client(mount, |client| {
                 run_for_requester(JOB_USER, self.clone().run_churn(client, bytes_per_second))
             });

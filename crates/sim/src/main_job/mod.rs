@@ -7,6 +7,7 @@ mod background;
 mod checkpoint;
 mod competitor;
 mod drive_meter;
+mod lab;
 mod options;
 mod read_benchmark;
 mod rebuild;
@@ -70,16 +71,18 @@ impl MainJob {
 
 /// Returns a filled and aged cluster with its timing on, and its files.
 fn create_cluster(options: &MainJobOptions) -> (Cluster, Background) {
-    let mut cluster = Cluster::start(options.seed, options.get_cluster_options());
+    let mut cluster = lab::start_cluster(options);
     // Only the timers of nodes and ranks are on a checkpoint's path.
     for host in &mut cluster.hosts[options.node_count + options.rank_mount_count..] {
         let process = host.process.as_mut().expect("all hosts are running");
         process.max_timer_delay_ms = crate::ClusterOptions::default().max_timer_delay_ms;
     }
     set_timing_enabled(&cluster, false);
-    checkpoint::create_parent_directory(&mut cluster);
+    if !lab::has_image() { checkpoint::create_parent_directory(&mut cluster); }
     let background = Background::create_files(&mut cluster, options);
+    lab::store_image(&mut cluster);
     set_timing_enabled(&cluster, true);
+    shinglefs_protocol::lab::add("timed", 1.0);
     let delay = Duration::from_millis(options.round_trip_ms.div_ceil(2));
     cluster.network.set_latency(delay..=delay);
     let timeout = Duration::from_millis(options.retransmission_ms);
@@ -99,6 +102,10 @@ pub fn run_main_job(options: MainJobOptions, fault_options: &FaultOptions) {
     let mut job = MainJob::start(options.clone());
     let mut durations_ms = BTreeMap::<String, Vec<u64>>::new();
     let mut rebuild = (options.lost_drive_count > 0).then(|| RebuildMeter::fail_drives(&mut job));
+    let mut meter = lab::Meter::default();
+    meter.print(&mut job);
+    let t0 = job.cluster.observer.get_time_ms();
+    shinglefs_protocol::lab::STATS.lock().unwrap().retain(|k, _| k == "timed");
     for number in 1..=options.checkpoint_count {
         let end_time_ms = job.cluster.observer.get_time_ms() + options.interval_seconds * 1000;
         let mut label = "no fault".to_owned();
@@ -121,6 +128,7 @@ pub fn run_main_job(options: MainJobOptions, fault_options: &FaultOptions) {
         durations_ms.entry(label).or_default().push(duration_ms);
         let remaining_ms = end_time_ms.saturating_sub(job.cluster.observer.get_time_ms());
         job.cluster.run_for(Duration::from_millis(remaining_ms));
+        meter.print(&mut job);
         if let Some(rebuild) = &mut rebuild {
             println!("  {}", rebuild.finish_interval(&mut job));
         }
@@ -130,5 +138,8 @@ pub fn run_main_job(options: MainJobOptions, fault_options: &FaultOptions) {
         println!("{label}: {durations_ms:?} ms");
     }
     println!("{}", job.background.summarize(&options));
+    let seconds = (job.cluster.observer.get_time_ms() - t0) as f64 / 1e3;
+    println!("STATS per s over {seconds}: {}", Vec::from_iter(shinglefs_protocol::lab::STATS.lock().unwrap().iter().map(|(k, v)| format!("{k}={:.3}", v / seconds))).join(" "));
+    println!("{:?}", Vec::from_iter(job.cluster.observer.get_event_counts().into_iter().filter(|(k, _)| k.contains("fail") || k.contains("hedg"))));
     println!("{}", job.drive_meter.summarize(&job.cluster));
 }

@@ -110,7 +110,7 @@ fn scale_node_budgets(options: &mut NodeOptions) {
     const REPAIR_DIVISOR: usize = SCALE * 23 / 6;
     let maintenance = &mut options.maintenance;
     let min_bytes = options.zone_size_bytes as usize;
-    maintenance.cleaner_memory_bytes = min_bytes.max(maintenance.cleaner_memory_bytes / SCALE);
+    maintenance.cleaner_memory_bytes = min_bytes.max((maintenance.cleaner_memory_bytes as f64 * super::lab::knob("MEMORY", 1.0)) as usize / SCALE);
     maintenance.repair_memory_bytes =
         min_bytes.max(maintenance.repair_memory_bytes / REPAIR_DIVISOR);
     maintenance.repair_bytes_per_second /= REPAIR_DIVISOR as u64;

@@ -15,11 +15,11 @@ use shinglefs_segment::SegmentWriter;
 use shinglefs_session::Sessions;
 use shinglefs_sim::audit::Auditor;
 use shinglefs_sim::files::{
-    create_directory_on, create_path, generate_content, remove_path, write_file,
+    clone_file, create_directory_on, create_path, generate_content, remove_path, write_file,
 };
 use shinglefs_sim::{Cluster, ClusterOptions};
 use shinglefs_zone::{DeviceGeometry, Fault, TimingModel};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::{
     STRIPE_BYTES, fill_cluster, get_log_level, get_path, get_seed, list_live_segments,
@@ -320,19 +320,13 @@ fn copy_two_segments(cluster: &mut Cluster) -> Vec<f64> {
 #[test]
 fn node_with_many_drives_runs_two_copies_at_once() {
     const ZONE_BYTES: usize = 256 << 10;
-    let mut options = ClusterOptions {
-        node_count: 11,
+    let options = ClusterOptions {
         data_drives_per_node: 10,
-        shard_count: 1,
         data_drive_timing: Some(TimingModel::for_hard_disk(1024)),
         adjust_node_options: |options| options.maintenance.cleaner_memory_bytes = 3 * ZONE_BYTES,
         ..ClusterOptions::default()
     };
-    options.data_geometry.zone_size_bytes = ZONE_BYTES as u64;
-    let mut cluster = Cluster::start(6, options);
-    // Its host has the role that a planner needs.
-    cluster.kill_process(10);
-    cluster.run_for(Duration::from_secs(3));
+    let mut cluster = start_cluster_for_copies(options, ZONE_BYTES);
     let lengths = [32 * ZONE_BYTES];
     write_files(&mut cluster, &lengths);
     let durations = copy_two_segments(&mut cluster);
@@ -344,15 +338,7 @@ fn node_with_many_drives_runs_two_copies_at_once() {
 
 #[test]
 fn full_destination_stays_open_until_the_last_commit_of_a_copy() {
-    let mut options = ClusterOptions {
-        node_count: 11,
-        shard_count: 1,
-        ..ClusterOptions::default()
-    };
-    options.data_geometry.zone_size_bytes = 64 << 10;
-    let mut cluster = Cluster::start(6, options);
-    cluster.kill_process(10);
-    cluster.run_for(Duration::from_secs(3));
+    let mut cluster = start_cluster_for_copies(ClusterOptions::default(), 64 << 10);
     // A segment then has the extents for four commits.
     cluster.run_on_client(0, async |client| {
         let paths = Vec::from_iter((0..4000).map(|index| create_path(InodeId::ROOT, index)));
@@ -364,4 +350,57 @@ fn full_destination_stays_open_until_the_last_commit_of_a_copy() {
     let commit_count = cluster.observer.get_event_count("RelocateExtents");
     copy_two_segments(&mut cluster);
     assert!(cluster.observer.get_event_count("RelocateExtents") >= commit_count + 6);
+}
+
+/// Returns a cluster with one shard, whose host 10 is free for [`copy_two_segments`].
+fn start_cluster_for_copies(mut options: ClusterOptions, zone_size_bytes: usize) -> Cluster {
+    (options.node_count, options.shard_count) = (11, 1);
+    options.data_geometry.zone_size_bytes = zone_size_bytes as u64;
+    let mut cluster = Cluster::start(6, options);
+    // Its host has the role that a planner needs.
+    cluster.kill_process(10);
+    cluster.run_for(Duration::from_secs(3));
+    cluster
+}
+
+#[test]
+fn clone_during_a_copy_moves_to_a_full_destination() {
+    const ZONE_BYTES: usize = 64 << 10;
+    let mut cluster = start_cluster_for_copies(ClusterOptions::default(), ZONE_BYTES);
+    let length_bytes = 32 * ZONE_BYTES;
+    write_files(&mut cluster, &[length_bytes]);
+    let latency = Duration::from_millis(30);
+    cluster.network.set_latency(latency..=latency);
+    let observer = cluster.observer.clone();
+    let read_count = observer.get_event_count("copy window read");
+    let clone = cluster.spawn_on_client(0, async move |client| {
+        while observer.get_event_count("copy window read") == read_count {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let path = create_path(InodeId::ROOT, "clone");
+        clone_file(&client, &get_path(length_bytes), &path).await
+    });
+    copy_two_segments(&mut cluster);
+    cluster.wait_for_task("a clone", clone).unwrap();
+    let report = cluster.run_on_admin(Auditor::check_filesystem);
+    assert_eq!(report.live_bytes as usize, length_bytes);
+}
+
+#[test]
+fn copies_use_the_memory_of_absent_copies() {
+    const ZONE_BYTES: usize = 256 << 10;
+    // Each of four copies has a window of one stripe, and a victim has 32 stripes.
+    let options = ClusterOptions {
+        data_drives_per_node: 20,
+        adjust_node_options: |options| options.maintenance.cleaner_memory_bytes = 3 * ZONE_BYTES,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = start_cluster_for_copies(options, ZONE_BYTES);
+    let lengths = [32 * ZONE_BYTES];
+    write_files(&mut cluster, &lengths);
+    let initial_count = cluster.observer.get_event_count("copy window read");
+    copy_two_segments(&mut cluster);
+    let window_count = cluster.observer.get_event_count("copy window read") - initial_count;
+    assert!(window_count <= 20, "window_count={window_count}");
+    verify_files(&mut cluster, &lengths);
 }

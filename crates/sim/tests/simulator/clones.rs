@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shinglefs_client::{Access, WritePosition};
+use shinglefs_client::{Access, Client, WritePosition};
 use shinglefs_protocol::clone::MAX_CLONED_EXTENT_COUNT;
 use shinglefs_protocol::quota::Amount;
 use shinglefs_protocol::segment::Stream;
@@ -176,21 +176,7 @@ fn file_with_many_extents_is_cloned_and_stays_shared() {
     let path = cluster.run_on_client(0, async move |client| {
         let source = create_path(InodeId::ROOT, "source");
         let directory = create_directory_on(&client, &create_path(InodeId::ROOT, "copy"), 1).await;
-        let creation = client.create_file(describe_inode(&source), Access::ReadWrite);
-        let file = creation.await.unwrap();
-        for parity in 0..2 {
-            for (index, data) in source_content
-                .chunks(16)
-                .enumerate()
-                .skip(parity)
-                .step_by(2)
-            {
-                let position = WritePosition::At(16 * index as u64);
-                file.write(position, data).await.unwrap();
-            }
-            file.flush().await.unwrap();
-        }
-        file.close().await.unwrap();
+        write_fragmented_files(&client, std::slice::from_ref(&source), &source_content).await;
         let path = create_path(directory, "clone");
         clone_file(&client, &source, &path).await.unwrap();
         path
@@ -198,4 +184,47 @@ fn file_with_many_extents_is_cloned_and_stays_shared() {
     assert!(cluster.observer.get_event_count("CloneRange") >= 2);
     cluster.run_for(Duration::from_secs(60));
     verify_clones(&mut cluster, &[path], &content, content.len());
+}
+
+/// Writes the even pieces of 16 bytes of each of `paths`, and then the odd ones.
+async fn write_fragmented_files(client: &Client, paths: &[Path], content: &[u8]) {
+    let write_file = async |path| {
+        let creation = client.create_file(describe_inode(path), Access::ReadWrite);
+        let file = creation.await.unwrap();
+        for parity in 0..2 {
+            for (index, data) in content.chunks(16).enumerate().skip(parity).step_by(2) {
+                let position = WritePosition::At(16 * index as u64);
+                file.write(position, data).await.unwrap();
+            }
+            file.flush().await.unwrap();
+        }
+        file.close().await.unwrap();
+    };
+    futures::future::join_all(paths.iter().map(write_file)).await;
+}
+
+#[test]
+fn files_that_are_cloned_while_queued_for_defragmentation_stay_shared() {
+    const FILE_COUNT: usize = 20;
+    let (mut cluster, content) = (start_cluster(5, 1), generate_content(1, 16 * 200));
+    let paths = Vec::from_iter((0..FILE_COUNT).map(|index| create_path(InodeId::ROOT, index)));
+    let (observer, file_bytes) = (cluster.observer.clone(), content.len());
+    cluster.run_on_client(0, async move |client| {
+        write_fragmented_files(&client, &paths, &content).await;
+        while observer.get_event_count("DefragmentFile") == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let clones = paths.iter().enumerate().map(async |(index, source)| {
+            let path = create_path(InodeId::ROOT, FILE_COUNT + index);
+            clone_file(&client, source, &path).await.unwrap();
+        });
+        futures::future::join_all(clones).await;
+    });
+    cluster.run_for(Duration::from_secs(20));
+    // The file whose task is running can be stored twice (K674).
+    let live_bytes = cluster.run_on_admin(Auditor::check_filesystem).live_bytes as usize;
+    assert!(
+        live_bytes <= (FILE_COUNT + 1) * file_bytes,
+        "live_bytes={live_bytes}"
+    );
 }

@@ -60,8 +60,8 @@ pub(super) trait Backing: Send {
 /// Zones are copy-on-write, so a clone is cheap.
 #[derive(Clone, Default)]
 pub(super) struct MemoryBacking {
-    zones: BTreeMap<ZoneId, Arc<Vec<u8>>>,
-    zones_before_reset: BTreeMap<ZoneId, Arc<Vec<u8>>>,
+    zones: BTreeMap<ZoneId, Arc<Vec<Box<[u8]>>>>,
+    zones_before_reset: BTreeMap<ZoneId, Arc<Vec<Box<[u8]>>>>,
 }
 
 impl Backing for MemoryBacking {
@@ -72,12 +72,15 @@ impl Backing for MemoryBacking {
         buffers: &[Bytes],
     ) -> Result<(), ZoneError> {
         let data = Arc::make_mut(self.zones.entry(zone).or_default());
-        let mut position = offset_bytes as usize;
-        for buffer in buffers {
-            let overlap_length = buffer.len().min(data.len() - position);
-            data[position..][..overlap_length].copy_from_slice(&buffer[..overlap_length]);
-            data.extend_from_slice(&buffer[overlap_length..]);
-            position += buffer.len();
+        let bytes = buffers.concat();
+        assert!(offset_bytes % 4096 == 0 && bytes.len() % 4096 == 0);
+        for (index, block) in (offset_bytes as usize / 4096..).zip(bytes.chunks(4096)) {
+            static ZEROS: [u8; 4064] = [0; 4064];
+            let block = block.strip_prefix(&ZEROS[..]).unwrap_or(block).into();
+            match data.get_mut(index) {
+                Some(old) => *old = block,
+                None => data.push(block),
+            }
         }
         Ok(())
     }
@@ -88,7 +91,12 @@ impl Backing for MemoryBacking {
         offset_bytes: u64,
         length_bytes: usize,
     ) -> Result<Vec<u8>, ZoneError> {
-        Ok(self.zones[&zone][offset_bytes as usize..][..length_bytes].to_vec())
+        let mut data = vec![0; length_bytes];
+        let blocks = &self.zones[&zone][offset_bytes as usize / 4096..];
+        for (target, block) in data.chunks_mut(4096).zip(blocks) {
+            target[4096 - block.len()..].copy_from_slice(block);
+        }
+        Ok(data)
     }
 
     fn reset(&mut self, zone: ZoneId) -> Result<(), ZoneError> {

@@ -119,7 +119,7 @@ the mount would have to do one of these before the size rises:
 | Put the new bytes into the old page | `fuse_notify_store` raises the size before it copies, and an up-to-date page gets no second `READ` |
 | Have no padded page | A cached read returns only up-to-date pages, and a descriptor's mode is fixed at `open`. Files that are being written get direct handles for this reason |
 
-What remains is a descriptor that was opened before the file began to grow, or any reader before Linux 6.6, that loses its CPU between those two steps.
+The mount [waits for the readers that it knows](bugs/K2-cached-read-returns-zeros.md). For the others, what remains is a descriptor that was opened before the file began to grow, or any reader before Linux 6.6, that loses its CPU between those two steps.
 
 **A `writev` that touches over 256 pages can be split.** `fuse_direct_io` sends a request for each `max_pages` pages, and each buffer takes at least one. `process_init_reply` limits that number to 256.
 `fuse_write_in` has no total length and no flag for a continuation. A later part starts at the end of the previous one, which is also the size at which a new append starts. So one `writev` of 512 short

@@ -30,6 +30,21 @@ Each proof in [bugs/](bugs/) was checked against that rule. The named functions 
 | [K402](bugs/K402-umount-returns-before-commit.md) | Fixed for `umount`; a limit for `umount2` | `fuse_conn_destroy` sends `DESTROY` only for `fuseblk` and virtiofs | No request |
 | K404 | Limit | `fuse_dir_operations` has no `flock` and no `lock`, so `flock` calls `locks_lock_file_wait`. `locks/directory_flock_excludes_other_mounts.py` shows it | No request. The `OPENDIR` before it is that of every listing |
 
-## Not tried
+## Mounting as `fuseblk`
 
-By fuser's documentation, newer kernels send `SYNCFS` to a `fuseblk` mount. That type needs root and a loop device; FUSE 7.47 gives every mount the request.
+That type gets `SYNCFS` on newer kernels, and `DESTROY` on all. A minimal FUSE server that delayed both replies by 1 s gave these results on Linux 7.3:
+
+| | `fuse` | `fuseblk` on a loop device |
+|---|---|---|
+| `syncfs` | 0.1 ms, no request | 1.0 s |
+| `umount2` | 4.5 ms, no request | 1.0 s |
+| Type and source in `mountinfo` | `fuse.SUBTYPE`, as configured | `fuseblk.SUBTYPE`, `/dev/loop0` |
+| Device | 0:65 | 7:0 |
+
+So it would fix K98's `syncfs` and K402 for root on such kernels. It was not built into the mount, because each of these breaks a release:
+
+- The documented helper `umount.fuse.shinglefs`, and the `tree` commands of 7321e86e, depend on the type.
+- A worker of 7321e86e finds the `abort` file by the minor number alone. After a rollback, it could abort the FUSE mount whose minor number is that of the loop device.
+- The last unmount waits for `DESTROY`, so that of a paused mount, or of one between two workers, would hang.
+
+FUSE 7.47 sends `SYNCFS` without any of these, and the mount asks for it. No kernel with it has been run.

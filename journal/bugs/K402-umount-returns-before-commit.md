@@ -22,7 +22,8 @@ So the mount commits before it answers the `STATFS` of the program `umount`, whi
 | Option | Why not |
 |---|---|
 | Commit before the reply to each write-back | Before Linux 6.16 nothing waits for that reply. Every invalidation of a dirty page would wait for the cluster |
-| Mount as `fuseblk`, which gets `DESTROY` | It needs root and a loop device, which the documented container lacks, and changes the type in `/proc/mounts`. `DESTROY` cannot refuse the unmount. Not built |
+| Mount as `fuseblk`, which gets `DESTROY` | It needs root and a loop device, which the documented container lacks, and changes the type in `/proc/mounts`. `DESTROY` cannot refuse the unmount. See the [prototype](../fuse-limits.md#mounting-as-fuseblk) |
+| Hold a descriptor of the mount while stores are uncommitted, so that `umount2` gives `EBUSY` | `RELEASE` follows `munmap` asynchronously, so `fusermount3 -u` after a finished job would fail at random. Not built |
 | Install the helper as `umount.fuse` | It would run for every FUSE filesystem of the host |
 
 ## What remains

@@ -14,14 +14,14 @@ The `FLUSH` of a killed process is answered early, and then commits and releases
 
 ## Fix
 
-An `fcntl` request waits for each `FLUSH` of its owner and inode that began before it. Other owners do not wait. Releasing the locks before the early answer would hand them over before the commit.
+An `fcntl` request waits for each abandoned `FLUSH` of its owner and inode. The mount records one before its early answer, and only that answer lets the kernel reuse the id. Releasing the locks before that answer would hand them over before the commit.
+
+The first version waited for every `FLUSH` of the owner. An independent test showed that `F_SETLK` then took 5.7 s beside another thread's `close` on stalled drives, instead of 3 ms. A live `close` may release a lock that was taken while it ran, as on a local filesystem.
 
 ## Cost
 
-A thread's lock request waits for another thread's `close` of the same file.
+A process that has got a killed one's owner id waits for that one's commit before it locks the same file.
 
 ## Tests
 
-`signals/lock_survives_flush_of_killed_process`.
-
-An independent test showed that the wait also applies to a live `close` of another thread: `F_SETLK` took 5.7 s beside stalled drives, instead of 3 ms. That is open (`locks/non_blocking_lock_does_not_wait_for_close`). Only an abandoned `close` can have a reused owner id.
+`signals/lock_survives_flush_of_killed_process` and `locks/non_blocking_lock_does_not_wait_for_close`.

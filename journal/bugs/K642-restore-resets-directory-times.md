@@ -14,7 +14,9 @@ The removal of a directory's first entry replaced its modification time, and not
 
 ## Fix
 
-Each entry of the trash has its parent's time before the removal. At its end, a restore gives each directory that it has brought back the time of its first restored entry. A directory that still existed keeps the time of the restore, since its users must notice the change.
+Each entry of the trash has its parent's time before the removal. At its end, a restore gives each directory that it has brought back the time of the first entry that the deletion has removed from it. A directory that still existed keeps the time of the restore, since its users must notice the change.
+
+The first version used the first restored entry. An independent test showed that the directory then got the time of its deletion if the restore left out its first removed file.
 
 Rejected: the latest time of a directory's entries, which is wrong after `utimensat` or a copy; and one time for each directory, which fits only the latest deletion.
 
@@ -24,6 +26,4 @@ Rejected: the latest time of a directory's entries, which is wrong after `utimen
 
 ## Tests
 
-`trash/trash_restore_resets_directory_times`.
-
-An independent test showed that a directory still gets the time of its deletion if the restore leaves out its first removed file. That is open, and has a marked scenario.
+`trash/trash_restore_resets_directory_times` and `trash/restore_keeps_time_of_directory_with_omitted_file`.

@@ -38,6 +38,8 @@ A reservation does not cover the metadata of its writes: at an exhausted shard t
 
 ## What remains
 
+No amount of memory that `fallocate` could set aside restores the promise of 7321e86e. Each committed write adds an extent of 72 B, whatever its length. For single bytes, the default 6 GiB would back 85 MiB of reservations, and for whole pages 341 GiB, less than three checkpoints. Refusing `fallocate` above that would fail far more programs than a full shard does. The promise needs a bound on the extents of a range, so a short write would have to read and rewrite its neighbors. That was not built.
+
 The reserve allows about one zone of deletions, at 4 KiB for each commit. If the state does not fit an empty drive by then, only larger drives help. A mount keeps a deleted file open while its buffered writes wait for a commit, so it must be stopped or evicted, which drops those writes.
 
 In one run with a cluster that 7321e86e had stopped, the mount was killed and 12 of 16 files were deleted. All voters were healthy 62 s after the start of the new nodes.

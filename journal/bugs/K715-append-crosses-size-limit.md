@@ -16,6 +16,8 @@ Only writes with an offset were checked against the size limit.
 
 Under its lease, an append adds its length to the known size and the buffered appends. Above the limit, it commits those, fetches the size, and fails with `EFBIG` if it does not fit.
 
+An independent test showed that the first version missed this mount's committed appends, so the bug remained after an `fsync`. The known size now includes that of the latest commit's reply.
+
 ## Cost
 
 Each append takes two more uncontended locks.
@@ -26,6 +28,4 @@ Mounts share the `Append` lease. If their appends cross the limit only together,
 
 ## Tests
 
-`appends/append_beyond_size_limit_keeps_earlier_append`.
-
-An independent test showed that the known sizes lack this mount's committed appends, so the bug remains after an `fsync` (`appends/append_beyond_size_limit_fails_after_fsync`, marked).
+`appends/append_beyond_size_limit_keeps_earlier_append` and `appends/append_beyond_size_limit_fails_after_fsync`.

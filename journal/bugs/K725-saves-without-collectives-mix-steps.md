@@ -18,6 +18,8 @@ It is narrowed. Each rank first removes its metadata, so a failure after that le
 
 The first attempt refused such an overwrite. After one rank had failed, the retry was then refused only on the others, and the directory loaded as two steps, which 7321e86e did not. A rank cannot tell an earlier save's metadata from that of a faster peer. The writer is not given the process group, so a collective of its own could hang.
 
+One rename could publish all ranks, through a link to a directory of staged metadata. But the last rank must know that the others' files belong to its own save. After a save in which rank 1 has failed, it finds a staged file of rank 0, as it does if rank 0 is merely faster in the next one. The ranks share no id of a save, and counters diverge after such a failure. So that would publish a mix too, and was not built.
+
 ## Cost
 
 A failed overwrite in this mode loses the earlier checkpoint.

@@ -27,3 +27,13 @@ Two shards can still grant the same last bytes within one report, which this spa
 `accepted_and_reserved_bytes_commit_after_random_calls_at_a_limit`, with the seeds 124 and 414.
 
 An independent test showed that concurrent calls on four shards still reserve about three segments too many, in one round of nine: 442 of 416 MiB, where 7321e86e reserved 522. That is open.
+
+The excess arises because each summary renews a shard's share before it has the other shards' latest grants, and reservations use up a share at once. Such a delayed feedback stays within the limit only if a share is at most a quarter of the present one.
+
+| Attempt | Result in that scenario, of 416 MiB |
+|---|---|
+| None | 394 MiB in ten rounds, then 442 MiB and a write that waited for a deletion |
+| A shard's reserved bytes reduce its share, down to a quarter | No excess in 25 rounds, but `ENOSPC` at 314 to 362 MiB, and rounds of 3 to 7 s instead of 1.9 s |
+| Also, a waiting reservation spends no spare credit, which leaves its waiter behind | The same |
+
+Neither was kept. With the smaller share, all shards wait at once, and concurrent large reservations count each other, so all are refused. A fix must refuse only the latest of them, without a deadlock beside a waiting write.

@@ -22,7 +22,7 @@ The kernel sends no request that could wait or carry the answer. The functions a
 
 | Call | Reason |
 |---|---|
-| `sync`, `syncfs` | `fuse_sync_fs` sends `SYNCFS` only for virtiofs. A mount can ask for it from FUSE 7.47 on, and does; Linux 7.3 has 7.46 |
+| `sync`, `syncfs` | `fuse_sync_fs` sends `SYNCFS` only for virtiofs, and on newer kernels for [`fuseblk`](../fuse-limits.md#mounting-as-fuseblk). A mount can ask for it from FUSE 7.47 on, and does; Linux 7.3 has 7.46 |
 | Closing a direct descriptor of `io_uring` | Only a background `RELEASE` follows |
 | An asynchronous read at the kernel's size | `fuse_direct_IO` returns 0 without a request |
 | The offset after an append | It is the kernel's earlier size plus the reply's length, and `fuse_send_write` refuses a length above the request's |

@@ -257,6 +257,15 @@ async fn list_removals(
 /// A directory, with its parent and name.
 type Subdirectory = (InodeId, (InodeId, Bytes));
 
+/// The replacements of files by a running job are no deletion.
+fn is_part_of_deletion(entry: &TrashEntry, omission: Option<Omission>) -> bool {
+    match omission {
+        Some(Omission::NameRemovedAgain | Omission::EarlierFile) => false,
+        Some(Omission::NameExists) => entry.target.kind == FileKind::Directory,
+        _ => true,
+    }
+}
+
 /// Returns the first time of the last run without a long pause.
 fn find_deletion_start(mut times_ns: Vec<u64>) -> u64 {
     times_ns.sort_unstable();
@@ -307,13 +316,7 @@ impl RestorePlan {
             }
             let mut level = Vec::new();
             for (entry, omission) in entries.concat() {
-                // The replacements of files by a running job are no deletion.
-                if !matches!(
-                    omission,
-                    Some(Omission::NameRemovedAgain | Omission::EarlierFile)
-                ) && (entry.target.kind == FileKind::Directory
-                    || omission != Some(Omission::NameExists))
-                {
+                if is_part_of_deletion(&entry, omission) {
                     deletion_times_ns.push(entry.time_ns);
                 }
                 match omission {
@@ -372,8 +375,16 @@ pub async fn restore_path(
         ..RestoreSummary::default()
     };
     let mut suspect_files = Vec::new();
-    // Each restored directory, and its first restored removal with the directory's time before that.
-    let mut first_removals = BTreeMap::<InodeId, Option<(u64, Option<Timestamp>)>>::new();
+    // The first removal of the deletion in each directory, with the directory's time before that.
+    let (mut first_removals, mut restored_directories) = (BTreeMap::new(), Vec::new());
+    let omitted_entries = (plan.omissions.iter())
+        .filter(|(entry, omission)| is_part_of_deletion(entry, Some(*omission)))
+        .map(|(entry, _)| entry);
+    for entry in plan.levels.iter().flatten().chain(omitted_entries) {
+        let removal = (entry.time_ns, entry.parent_time);
+        let first = first_removals.entry(entry.parent).or_insert(removal);
+        *first = removal.min(*first);
+    }
     for (depth, level) in std::mem::take(&mut plan.levels).into_iter().enumerate() {
         let damaged_inodes = list_damaged_inodes(cluster, &level).await?;
         let restorations = stream::iter(level).map(|entry| async move {
@@ -393,12 +404,7 @@ pub async fn restore_path(
                 Ok(()) => {
                     summary.restored_count += 1;
                     if entry.target.kind == FileKind::Directory {
-                        first_removals.insert(entry.target.inode, None);
-                    }
-                    if let Some(first) = first_removals.get_mut(&entry.parent)
-                        && first.is_none_or(|(time_ns, _)| entry.time_ns < time_ns)
-                    {
-                        *first = Some((entry.time_ns, entry.parent_time));
+                        restored_directories.push(entry.target.inode);
                     }
                     if damaged_inodes.contains(&entry.target.inode) {
                         suspect_files.push((entry.target.inode, plan.get_path(&entry)));
@@ -412,7 +418,8 @@ pub async fn restore_path(
             break;
         }
     }
-    let times = (first_removals.into_iter()).filter_map(|(inode, first)| Some((inode, first?.1?)));
+    let times = (restored_directories.into_iter())
+        .filter_map(|inode| Some((inode, first_removals.get(&inode)?.1?)));
     let changes = stream::iter(times).map(|(inode, time)| async move {
         let request = SetAttributes {
             inode,

@@ -29,6 +29,7 @@ use shinglefs_protocol::session::Mutation;
 use shinglefs_protocol::{Error, FileError, InodeId, Result, SessionId};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 pub use exclusive_locks::ExclusiveLock;
 pub use lock_set::LockSet;
@@ -326,7 +327,7 @@ impl File {
         wait: LockWait,
         cancellation: impl Future<Output = ()>,
     ) -> Result<LockRequest> {
-        self.wait_for_closes(&lock).await;
+        self.wait_for_abandoned_closes(&lock).await;
         // A failed `flock` conversion must give up its lock before it waits.
         let is_queue_skipped = wait != LockWait::Queued || self.is_lock_holder(&lock);
         if is_queue_skipped && let Some(request) = self.try_lock(lock).await? {
@@ -419,23 +420,19 @@ impl File {
         let _ = timeout(ANNOUNCEMENT_TIMEOUT, call).await;
     }
 
-    /// Until the result is dropped, `owner` takes no `fcntl` lock on the inode. So a `close` that outlives its
-    /// killed caller releases no lock of a process that has since got the same owner id.
-    pub fn begin_close(&self, owner: u64) -> OwnedMutexGuard<()> {
-        let (mutex, mut closes) = (Arc::default(), self.inode.locks.closes.lock());
-        closes.retain(|(_, mutex)| mutex.strong_count() > 0);
-        closes.push((owner, Arc::downgrade(&mutex)));
-        mutex.try_lock_owned().expect("the mutex is new")
+    /// Until `completion` is cancelled, `owner` takes no `fcntl` lock on the inode. So a `close` that outlives
+    /// its killed caller releases no lock of a process that has since got the same owner id.
+    pub fn add_abandoned_close(&self, owner: u64, completion: CancellationToken) {
+        let mut closes = self.inode.locks.abandoned_closes.lock();
+        closes.push((owner, completion));
+        closes.retain(|(_, completion)| !completion.is_cancelled());
     }
 
-    async fn wait_for_closes(&self, lock: &FileLock) {
-        let closes = self.inode.locks.closes.lock().clone();
-        for (owner, mutex) in closes {
-            if let Some(mutex) = mutex
-                .upgrade()
-                .filter(|_| !lock.is_flock && lock.owner == owner)
-            {
-                drop(mutex.lock().await);
+    async fn wait_for_abandoned_closes(&self, lock: &FileLock) {
+        let closes = self.inode.locks.abandoned_closes.lock().clone();
+        for (owner, completion) in closes {
+            if !lock.is_flock && lock.owner == owner {
+                completion.cancelled().await;
             }
         }
     }

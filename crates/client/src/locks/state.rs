@@ -1,12 +1,13 @@
 //! The locks that this mount holds on one inode.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveMap;
 use shinglefs_protocol::SessionId;
 use shinglefs_protocol::file::LockMode;
+use tokio_util::sync::CancellationToken;
 
 use super::ExclusiveLock;
 use crate::takeover::records::Record;
@@ -33,6 +34,6 @@ pub(crate) struct LockState {
     pub(super) held: Mutex<HeldLocks>,
     /// Held across each `SetLock` request, so that `held` changes in the shard's order.
     pub(super) request_order: Arc<tokio::sync::Mutex<()>>,
-    /// The `fcntl` owner of each `close` in progress, and a mutex that is held until its end.
-    pub(super) closes: Mutex<Vec<(u64, Weak<tokio::sync::Mutex<()>>)>>,
+    /// The `fcntl` owner of each `close` that outlives its caller, and a token that is cancelled at its end.
+    pub(super) abandoned_closes: Mutex<Vec<(u64, CancellationToken)>>,
 }

@@ -1,6 +1,7 @@
 //! Keeps the kernel's pages and sizes of regular files coherent with the client.
 
 pub(crate) mod cached_writes;
+mod end_readers;
 mod last_fill;
 mod last_page;
 pub mod lock_handoff;

@@ -35,7 +35,7 @@ use crate::requests::pending::PendingRequests;
 /// A preempted thread continues after a few scheduler ticks.
 pub const PREEMPTION_DELAY: Duration = Duration::from_millis(15);
 /// A reader takes its page within this time after the fill, also on an overloaded host.
-const MAX_WAKE_UP_DELAY: Duration = Duration::from_secs(1);
+pub const MAX_WAKE_UP_DELAY: Duration = Duration::from_secs(1);
 /// Bounds each wait for another change of the size. That call has usually made its change by then, and
 /// waits for a lock that the kernel holds for the waiting request.
 pub const SIZE_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -450,7 +450,8 @@ impl PageCache {
     }
 
     /// A read takes its page before it loads the size. So before that rises to `size_bytes`, one that
-    /// has just received the padded page gets time to finish. The calling `thread` has finished its own.
+    /// has just received the padded page gets time to finish, and a known one is awaited. The calling
+    /// `thread` has finished its own.
     pub async fn wait_for_readers(&self, size_bytes: u64, thread: Option<Caller>) {
         let padding_time = self.state.lock().find_padding_time(size_bytes, thread);
         if padding_time.is_some_and(|time| time.elapsed() < MAX_WAKE_UP_DELAY) {
@@ -459,6 +460,10 @@ impl PageCache {
                 .lock()
                 .padding_time
                 .take_if(|time| Some(*time) == padding_time);
+        }
+        let readers = self.state.lock().find_end_readers(size_bytes);
+        if let Some(readers) = readers {
+            Box::pin(self.wait_for_end_readers(readers, thread)).await;
         }
     }
 

@@ -7,6 +7,7 @@ use shinglefs_client::{Fingerprint, RecordStore};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::file::{Attributes, MAX_FILE_SIZE_BYTES};
 
+use crate::cache::end_readers::EndReaders;
 use crate::cache::pages::round_to_pages;
 use crate::cache::stable_size::StableSize;
 use crate::context::callers::Caller;
@@ -76,6 +77,8 @@ pub struct CacheState {
     padding_thread: Option<Caller>,
     /// The known thread of the latest such fill.
     pub latest_padding_reader: Option<Caller>,
+    /// It lasts until the last cached handle is released.
+    pub(super) end_readers: Option<Box<EndReaders>>,
     pub stable_size: StableSize,
     /// It rises with each append, once that is buffered.
     pub append_count: u64,
@@ -155,6 +158,7 @@ impl CacheState {
         self.cached_handle_count -= u32::from(mode.is_cached);
         self.mappable_handle_count -= u32::from(mode.is_mappable);
         self.may_be_mapped &= self.is_mappable();
+        self.end_readers.take_if(|_| self.cached_handle_count == 0);
         self.record.take_if(|_| self.handle_count == 0);
     }
 
@@ -330,6 +334,19 @@ impl CacheState {
         let has_other_reader = thread.is_none() || thread != self.padding_thread;
         self.padding_time
             .filter(|_| has_other_reader && size_bytes > self.padding_offset)
+    }
+
+    /// Call it before the reply to the `GETATTR` with which `thread` begins a cached read.
+    pub fn record_end_reader(&mut self, thread: Caller) {
+        self.end_readers.get_or_insert_default().add_thread(thread);
+    }
+
+    /// Returns those threads, if `size_bytes` would turn any padding into data.
+    pub(super) fn find_end_readers(&self, size_bytes: u64) -> Option<EndReaders> {
+        let readers = self.end_readers.as_deref();
+        readers
+            .filter(|_| size_bytes > self.padding_offset)
+            .cloned()
     }
 
     /// Records that the kernel may set its size to `size_bytes`.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use fuser::Request;
 use procfs::FromRead;
-use procfs::process::{MMPermissions, MemoryMaps, Stat, StatFlags, Status};
+use procfs::process::{MMPermissions, MemoryMaps, Schedstat, Stat, StatFlags, Status};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
@@ -160,6 +160,13 @@ impl Caller {
             .await
             .ok()??;
         Some(stat.utime + stat.stime)
+    }
+
+    /// Returns that time as of the thread's latest tick or context switch. It needs no lock that `execve` holds.
+    pub fn read_cpu_time(self) -> Option<Duration> {
+        let statistics =
+            Schedstat::from_file(format!("/proc/{}/schedstat", self.thread_id)).ok()?;
+        Some(Duration::from_nanos(statistics.sum_exec_runtime))
     }
 
     /// Waits until a thread that a reply has woken has run: it has slept again, ended or used a whole tick.

@@ -26,6 +26,8 @@ use crate::kernel::loopback::DIRECTORY_NODE;
 use crate::kernel::notify::{Kernel, run_kernel_call};
 use crate::options::MountOptions;
 
+const WAL_INDEX_SUFFIX: &[u8] = b"-shm";
+
 pub type LocationHash = u64;
 
 pub struct Node {
@@ -34,6 +36,8 @@ pub struct Node {
     pub parent: Option<InodeId>,
     /// Where the latest lookup found it.
     pub location: LocationHash,
+    /// Whether that lookup has found it under the name of an SQLite WAL index.
+    pub is_wal_index: bool,
     pub permissions: KernelPermissions,
     /// The latest that the kernel was told, unless it is a regular file.
     attributes: Option<Box<Attributes>>,
@@ -52,7 +56,7 @@ pub struct Node {
     record: Record,
 }
 
-/// What the first lookup has found. Its first counter is the lookup count.
+/// What the first lookup has found. Its counters are the lookup count and `is_wal_index`.
 #[derive(Serialize, Deserialize)]
 struct RecordedNode {
     id: u64,
@@ -68,6 +72,11 @@ impl Node {
     fn set_lookup_count(&mut self, lookup_count: u64) {
         self.lookup_count = lookup_count;
         self.record.set_counter(0, lookup_count);
+    }
+
+    fn set_wal_index(&mut self, is_wal_index: bool) {
+        self.is_wal_index = is_wal_index;
+        self.record.set_counter(1, is_wal_index.into());
     }
 
     pub fn add_parent(&mut self, parent: InodeId) {
@@ -198,6 +207,7 @@ impl InodeTable {
             lookup_count: 0,
             parent,
             location,
+            is_wal_index: false,
             permissions: KernelPermissions::new(attributes.permissions()),
             attributes: (attributes.kind != FileKind::Regular).then(|| Box::new(*attributes)),
             anonymous_lookups: Vec::new(),
@@ -216,10 +226,11 @@ impl InodeTable {
             self.directories.write().adopt_node(value, counters);
         }
         let mut inodes = self.inodes.lock();
-        for (value, [lookup_count, ..]) in records.list_values::<RecordedNode>()? {
+        for (value, [lookup_count, is_wal_index, _]) in records.list_values::<RecordedNode>()? {
             let mut node =
                 self.create_node(INodeNo(value.id), None, value.location, &value.attributes);
             node.set_lookup_count(lookup_count);
+            node.set_wal_index(is_wal_index != 0);
             node.permissions = KernelPermissions::new_unapplied(value.attributes.permissions());
             if let Some(cache) = &node.cache {
                 *cache.state.lock() = create_unknown_state();
@@ -230,6 +241,7 @@ impl InodeTable {
     }
 
     fn add_node_lookup(&self, id: INodeNo, location: &Location, attributes: &Attributes) {
+        let is_wal_index = location.1.ends_with(WAL_INDEX_SUFFIX);
         let (parent, location) = (self.get_inode(location.0), self.hash_location(location));
         let mut inodes = self.inodes.lock();
         if self.limit.lock().record_count(inodes.len()) {
@@ -241,6 +253,7 @@ impl InodeTable {
             .or_insert_with(|| self.create_node(id, Some(parent), location, attributes));
         node.set_lookup_count(node.lookup_count + 1);
         node.location = location;
+        node.set_wal_index(is_wal_index);
         node.add_parent(parent);
         node.record_attributes(attributes, None);
         if let Some(cache) = &node.cache {

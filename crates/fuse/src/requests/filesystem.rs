@@ -25,6 +25,7 @@ use shinglefs_protocol::activity::wait_history::WAIT_HISTORY_XATTR;
 use shinglefs_protocol::file::{Attributes, CLUSTER_XATTR, FileLock, LINK_XATTR, RenameMode};
 use shinglefs_protocol::{InodeId, codec};
 use shinglefs_rpc::{call_for_requester, run_for_requester};
+use tokio_util::sync::CancellationToken;
 
 use crate::cache::size::InodeLock;
 use crate::context::RequestContext;
@@ -46,6 +47,7 @@ use crate::requests::dispatch::poll_or_spawn;
 use crate::requests::early_creates::{CreationReply, EarlyCreate};
 use crate::requests::entries::NewContent;
 use crate::requests::files::{OpenRequest, get_required_access};
+use crate::requests::flushes::FlushReply;
 use crate::requests::locks::{create_flock, create_range_lock, send_conflict, set_lock};
 use crate::requests::open_file::OpenFile;
 use crate::requests::privileges::{SETGID, SETUID, UnprivilegedCaller};
@@ -227,6 +229,7 @@ impl FuseFilesystem {
                 let holders = &services.lock_holders;
                 let inherited_handles = holders.list_inherited_handles(&open, holder, &lock).await;
                 set_lock(
+                    &services.files,
                     &open,
                     lock,
                     is_blocking.then(|| services.dispatcher.wait_for_interrupt(id)),
@@ -339,6 +342,11 @@ impl Filesystem for FuseFilesystem {
                 if let Some(open) = open {
                     open.file.confirm_locks().await?;
                     open.check_size(attributes.size_bytes)?;
+                    if let InodeLock::HeldIfSeeking(reader) = inode_lock
+                        && open.mode.is_cached
+                    {
+                        open.cache.state.lock().record_end_reader(reader);
+                    }
                 } else if thread_id.is_some() {
                     services.files.check_fstat(thread, &mut attributes).await?;
                 }
@@ -837,9 +845,15 @@ impl Filesystem for FuseFilesystem {
         open.end_append(|thread| {
             Some(thread) == Caller::from_request(request) || thread.has_exited()
         });
+        let reply = FlushReply {
+            reply,
+            open: open.clone(),
+            owner,
+            completion: CancellationToken::new(),
+        };
         let (call, close) = (
             Call::start(request, Operation::Close),
-            open.file.begin_close(owner.0),
+            reply.completion.clone().drop_guard(),
         );
         dispatch!(
             (self, request, Commit, node, reply),
@@ -855,7 +869,7 @@ impl Filesystem for FuseFilesystem {
                 drop(close);
                 open.file.wait_for_rename_turn().await
             },
-            send_empty
+            |flush: FlushReply, ()| flush.reply.ok()
         );
     }
 

@@ -1,10 +1,31 @@
-//! Records each flush for the activity report.
+//! Answers each flush, and records it for the activity report.
 
+use std::sync::Arc;
+
+use fuser::{Errno, LockOwner, ReplyEmpty};
 use shinglefs_client::CompletedFlush;
+use tokio_util::sync::CancellationToken;
 
 use crate::mount::services::Services;
 use crate::requests::accounting::Call;
 use crate::requests::open_file::OpenFile;
+
+/// The reply to a `FLUSH`. An error can precede its `completion`, if the caller has been killed.
+pub struct FlushReply {
+    pub reply: ReplyEmpty,
+    pub open: Arc<OpenFile>,
+    pub owner: LockOwner,
+    /// Cancelled once the request can release no further lock of `owner`.
+    pub completion: CancellationToken,
+}
+
+impl FlushReply {
+    /// The kernel can reuse the id of `owner` only after the reply.
+    pub fn error(self, errno: Errno) {
+        (self.open.file).add_abandoned_close(self.owner.0, self.completion);
+        self.reply.error(errno);
+    }
+}
 
 impl Call {
     /// Runs `flush`, which commits the writes of `open`, and records it whatever its result is.

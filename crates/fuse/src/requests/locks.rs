@@ -10,6 +10,7 @@ use shinglefs_protocol::{Error, FileError};
 
 use crate::cache::pages::WHOLE_FILE;
 use crate::convert::{RequestResult, to_lock_mode, to_lock_type};
+use crate::requests::files::FileHandles;
 use crate::requests::open_file::OpenFile;
 
 /// How long a non-blocking lock request waits. The kernel reports the release of a file only
@@ -54,7 +55,7 @@ pub fn send_conflict(reply: ReplyLock, conflict: Option<FileLock>) {
 
 /// A blocking request has an `interrupt`, which completes when its caller receives a signal.
 pub async fn set_lock(
-    open: &OpenFile, lock: FileLock, interrupt: Option<impl Future>,
+    files: &FileHandles, open: &OpenFile, lock: FileLock, interrupt: Option<impl Future>,
 ) -> RequestResult<()> {
     let (file, is_holder) = (&open.file, open.file.is_lock_holder(&lock));
     if lock.mode != LockMode::Exclusive && is_holder {
@@ -63,6 +64,7 @@ pub async fn set_lock(
     }
     let get_append_count = || open.cache.state.lock().append_count;
     let (append_count, had_buffered_appends) = (get_append_count(), file.has_buffered_appends());
+    let is_connection = !is_holder && interrupt.is_none() && files.is_wal_connection(open, &lock);
     let request = match interrupt {
         Some(interrupt) => match file
             .change_lock(lock, LockWait::Queued, interrupt.map(drop))
@@ -75,6 +77,9 @@ pub async fn set_lock(
         None => try_lock(file, lock, lock.is_flock || !is_holder).await?,
     };
     if let Some(request) = request {
+        if is_connection {
+            Box::pin(files.admit_wal_connection(open, lock)).await?;
+        }
         open.revalidate_cache().await?;
         // The size in the lock's reply may lack an append that was uncommitted at any time since the request.
         if had_buffered_appends || file.has_buffered_appends() || get_append_count() != append_count

@@ -24,5 +24,6 @@ pub(crate) mod releases;
 pub(crate) mod renames;
 pub(crate) mod replies;
 pub(crate) mod unnamed_files;
+mod wal_index;
 pub(crate) mod write;
 pub(crate) mod xattrs;

@@ -32,10 +32,11 @@ use fixture::{CLUSTER_VARIABLE, Fixture, Workspace};
 type TestFunction = fn(&Workspace) -> anyhow::Result<()>;
 
 /// These act as other users or use the real-time scheduling policy, so only root can run them.
-const ROOT_TESTS: [&str; 7] = [
+const ROOT_TESTS: [&str; 8] = [
     "namespace::permissions_apply_on_other_mount",
     "scheduling::seek_to_end_sees_growth_although_older_reply_is_applied_late",
     "scheduling::growth_does_not_wait_for_preempted_reader",
+    "scheduling::growth_waits_for_preempted_read_at_end_of_file",
     "scheduling::late_reply_does_not_cache_old_attributes",
     "scheduling::late_reply_does_not_cache_old_name",
     "seals::only_owner_changes_seal",
@@ -120,6 +121,7 @@ fn main() -> ExitCode {
         scheduling: [
             seek_to_end_sees_growth_although_older_reply_is_applied_late,
             growth_does_not_wait_for_preempted_reader,
+            growth_waits_for_preempted_read_at_end_of_file,
             late_reply_does_not_cache_old_attributes,
             late_reply_does_not_cache_old_name,
         ],

@@ -4,8 +4,8 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::sync::Barrier;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Barrier, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -158,6 +158,29 @@ fn grow_file_beside_preempted_reader(workspace: &Workspace) -> Result<bool> {
         }
     })?;
     Ok(times[1] < times[0])
+}
+
+/// On a preemptible kernel, such a reader may have taken the padded page without having loaded the size.
+/// Mount 2 must know its callers.
+pub fn growth_waits_for_preempted_read_at_end_of_file(workspace: &Workspace) -> Result<()> {
+    let writer = File::create(workspace.get_path(0, "a/log"))?;
+    writer.write_all_at(b"one", 0)?;
+    writer.sync_data()?;
+    let (reader, size_bytes) = (workspace.open_cached(2, "a/log")?, AtomicU64::new(3));
+    wait_until("the growth waits while its reader has no CPU", || {
+        let read_to_end = || Ok(reader.read_at(&mut [0; 4096], 0).map(drop)?);
+        let growth_duration = Mutex::new(Duration::ZERO);
+        let grow_file = || {
+            writer.write_all_at(b"x", size_bytes.fetch_add(1, Ordering::Relaxed))?;
+            writer.sync_data()?;
+            let start_time = Instant::now();
+            reader.metadata()?;
+            *growth_duration.lock().unwrap() = start_time.elapsed();
+            Ok(())
+        };
+        call_after_late_reply(&workspace.mounts[2], read_to_end, read_to_end, grow_file)??;
+        Ok(growth_duration.into_inner()? > STARVATION_DURATION / 2)
+    })
 }
 
 /// Runs `prepare` and then `call` in a thread that gets the first reply to `call` before `change`, and

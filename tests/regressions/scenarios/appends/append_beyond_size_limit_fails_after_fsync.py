@@ -1,4 +1,3 @@
-# Possible violation: ^write and fsync gave
 # Bug: K715
 """An append beyond 1 PiB fails in `write` also after an earlier append has been synced.
 

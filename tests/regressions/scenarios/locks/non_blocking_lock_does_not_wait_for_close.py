@@ -1,4 +1,3 @@
-# Possible violation: ^F_SETLK returned ok after
 # Bug: K604
 """`F_SETLK` of a free byte returns promptly while another thread's `close` waits for its commit.
 

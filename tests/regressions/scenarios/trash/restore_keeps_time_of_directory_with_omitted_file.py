@@ -1,5 +1,3 @@
-# Possible violation: ^the restored directory has the mtime
-# Bug: K642
 # Bug: K642
 """A restored directory has its former time, also if the restore first leaves out one of its files.
 

@@ -59,6 +59,8 @@ pub(super) struct FileState {
     /// The truncations in progress, during which the kernel writes back no page.
     pub(super) truncation_count: usize,
     pub(super) commit_count: u64,
+    /// The file's size after this mount's latest commit.
+    pub(super) committed_size_bytes: u64,
     pub(super) local_versions: LocalVersions,
     /// The latest data version that this mount has received.
     pub(super) known_version: u64,
@@ -473,6 +475,7 @@ impl FileState {
         if self.merge.is_conflicting {
             return;
         }
+        self.committed_size_bytes = size_bytes;
         let mut append_offset = size_bytes;
         let chunks = self.chunks.drain(..self.committing_count);
         for (sequence, chunk) in (self.first_sequence..).zip(chunks) {

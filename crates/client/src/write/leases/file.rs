@@ -45,6 +45,7 @@ impl File {
                     (pending.end_offset, pending.appended_bytes)
                 });
                 let size_bytes = granted.map_or(0, |granted| granted.size_bytes);
+                let size_bytes = size_bytes.max(file.committed_size_bytes);
                 size_bytes.max(cached_bytes).max(end_offset) + appended_bytes + length_bytes
                     > MAX_FILE_SIZE_BYTES
             })

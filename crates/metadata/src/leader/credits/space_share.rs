@@ -13,6 +13,10 @@ use shinglefs_protocol::{
 /// then granted only against segments that are writable. The margin is at least one segment for each shard,
 /// which its unwritten tails can take.
 const MARGIN_DIVISOR: u64 = 20;
+/// Reservations use up a share at once, and each summary renews it before it has the other shards' latest
+/// grants. A shard's reserved bytes therefore reduce its share, down to this fraction. With a larger
+/// one, those grants can sum to more than the available bytes.
+const RESERVING_SHARE_DIVISOR: u64 = 4;
 /// Exceeds the time in which a waiting request reaches the other shards, and their next reports return.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(600);
 
@@ -89,13 +93,18 @@ impl SpaceShare {
         let exclusive_bytes = unclaimed_bytes
             .min(deliverable_bytes / shard_count)
             .min(trusted_bytes / shard_count + writable_count / shard_count * segment_bytes);
+        let withheld_bytes = match shard_count {
+            1 => 0,
+            _ => (current.fallocated_bytes)
+                .min(exclusive_bytes - exclusive_bytes / RESERVING_SHARE_DIVISOR),
+        };
         let remote_waiting_bytes = sum_others(|report| report.awaited_credit_bytes);
         Self {
             available_bytes: (usage.capacity_bytes > 0)
                 .then(|| available_bytes.saturating_sub(growth_bytes)),
             deliverable_bytes: deliverable_bytes.saturating_sub(growth_bytes),
             unclaimed_bytes: unclaimed_bytes.saturating_sub(growth_bytes),
-            exclusive_bytes: exclusive_bytes.saturating_sub(growth_bytes),
+            exclusive_bytes: exclusive_bytes.saturating_sub(growth_bytes + withheld_bytes),
             remote_waiting_bytes,
             is_contended: remote_waiting_bytes > 0 && exclusive_bytes < segment_bytes,
             published_waiting_bytes: published.map_or(0, |report| report.awaited_credit_bytes),
@@ -201,5 +210,58 @@ impl SpaceShare {
             (self.unclaimed_bytes).checked_sub(self.remote_waiting_bytes + claimed_bytes)?;
         (!self.is_contended)
             .then(|| spare_bytes.min(self.exclusive_bytes.saturating_sub(claimed_bytes)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::SliceRandom;
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use shinglefs_protocol::cluster::ShardInfo;
+
+    use super::*;
+
+    const CAPACITY_BYTES: u64 = 64 << 30;
+
+    /// In its turn, a shard publishes its report, and then grants all that the new summary allows at once.
+    #[test]
+    fn concurrent_reservations_stay_within_available_bytes() {
+        for seed in 0..200 {
+            let mut generator = ChaCha8Rng::seed_from_u64(seed);
+            let mut map = ClusterMap::default();
+            map.parameters.zone_size_bytes = 1 << 20;
+            map.shards = vec![ShardInfo { voters: Vec::new() }; generator.random_range(2..=16)];
+            let mut reports = Vec::from_iter(map.list_shards().map(|shard| ShardReport {
+                shard,
+                ..ShardReport::default()
+            }));
+            let mut usage = ClusterUsage {
+                capacity_bytes: CAPACITY_BYTES,
+                writable_segment_count: CAPACITY_BYTES >> 20,
+                shards: reports.clone(),
+                ..ClusterUsage::default()
+            };
+            let length_bytes = generator.random_range(16 << 20..256 << 20);
+            for _ in 0..40 {
+                reports.shuffle(&mut generator);
+                for report in &mut reports {
+                    usage.shards[usize::from(report.shard.0)] = report.clone();
+                    while SpaceShare::from_usage(&usage, &map, report).can_grant(
+                        length_bytes,
+                        true,
+                        0,
+                        Duration::ZERO,
+                    ) {
+                        report.fallocated_bytes += length_bytes;
+                    }
+                }
+            }
+            let reserved_bytes: u64 = reports.iter().map(|report| report.fallocated_bytes).sum();
+            assert!(
+                (CAPACITY_BYTES / 2..=CAPACITY_BYTES).contains(&reserved_bytes),
+                "seed {seed}: {reserved_bytes} of {CAPACITY_BYTES} bytes are reserved"
+            );
+        }
     }
 }

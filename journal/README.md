@@ -36,6 +36,7 @@ Each file records one decision: the problem, the options with their numbers, and
 
 - [Baseline](baseline.md)
 - [The release against a4452cf6, and the targets on an idle host](release-comparison.md)
+- [Alternating runs against release 7321e86e](speed-comparison.md)
 - [CPU per byte and latency per operation](cpu-and-latency.md)
 - [The CPU cost on each host](host-cost.md)
 - [The floor of small operations](latency-floors.md)

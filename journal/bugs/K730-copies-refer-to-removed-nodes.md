@@ -24,8 +24,10 @@ One more copy of all metadata for each of those commands. An export file from be
 
 ## Tests
 
-`recovery/recovery_after_drains_keeps_unchanged_files`.
+`recovery/recovery_after_drains_keeps_unchanged_files`, and `recovery/drain_ends_beside_full_copy_holder`, which failed one of three runs without its fix.
 
 An independent test showed that `remove` then failed on a full cluster. The fix of K669 narrowed that, but one of three later runs still found no zone for a copy. That is open (`recovery/drained_node_is_removed_from_full_cluster`, marked). The command could skip copies that are newer than the last moved column.
+
+A later full test run showed that one full node also failed `drain --wait`, if it happened to hold a copy (`trash/does_not_block_drain_beside_full_spare_node`). A recovery uses the most recent copy, so the commands now accept a full holder once each group has a new copy on another node, and name its drive. That group has fewer than three new copies until the holder has space. Taking the cleaner's reserve was rejected, because a node's first copy would never return it.
 
 The first version chose the nodes by the command's cached map, so `remove` sometimes asked the node that had just stopped, and failed (`administration/drain_keeps_metadata_copies`). It now uses the leader's map.

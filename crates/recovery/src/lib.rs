@@ -7,6 +7,7 @@
 mod acceptance;
 mod archive;
 mod column_locator;
+mod copy_replacement;
 mod copy_schedule;
 mod copy_store;
 mod export;
@@ -20,6 +21,7 @@ mod transfer_table;
 
 pub use acceptance::{check_accepted_loss, clear_displayed_plans, record_displayed_plans};
 pub use archive::ArchiveHeader;
+pub use copy_replacement::replace_all_copies;
 pub use copy_schedule::DEFAULT_COPY_PERIOD;
 pub use export::export_metadata;
 pub use messages::{DRIVE_SCAN_TIMEOUT, HandOverCopies, RefreshCopies, ScrubCopies};

@@ -169,14 +169,6 @@ async fn request_copies(cluster: &ClusterClient) -> Result<(), Error> {
     let nodes = list_up_nodes(cluster)
         .into_iter()
         .filter_map(|node| map.nodes.get(&node));
-    request_node_copies(cluster, nodes).await
-}
-
-/// Does the same for `nodes`.
-pub(super) async fn request_node_copies(
-    cluster: &ClusterClient,
-    nodes: impl Iterator<Item = &shinglefs_protocol::cluster::NodeInfo>,
-) -> Result<(), Error> {
     join_all(nodes.map(|node| {
         cluster
             .rpc()

@@ -10,11 +10,10 @@ use shinglefs_protocol::cluster::{
 };
 use shinglefs_protocol::maintenance::{DriveDependency, FindDependentSegment};
 use shinglefs_protocol::{DriveId, NodeId};
-use shinglefs_recovery::{DRIVE_SCAN_TIMEOUT, HandOverCopies};
+use shinglefs_recovery::{DRIVE_SCAN_TIMEOUT, HandOverCopies, replace_all_copies};
 use shinglefs_routing::ClusterClient;
 use tokio::time::timeout;
 
-use super::metadata::request_node_copies;
 use super::{
     DRY_RUN_NOTICE, change_cluster, fetch_status, find_unreported_problem, query_shard,
     wait_for_completion,
@@ -194,10 +193,15 @@ async fn wait_for_copies(cluster: &ClusterClient, target: Target) -> Result<()> 
 async fn replace_copies(cluster: &ClusterClient, target: Target) -> Result<()> {
     // The client's own map may still show a node that has just stopped as up.
     let map = fetch_status(cluster).await?.map;
-    let nodes = (map.nodes.values()).filter(|info| info.liveness == NodeLiveness::Up);
-    request_node_copies(cluster, nodes).await.with_context(|| {
+    let full_drives = replace_all_copies(cluster, &map).await.with_context(|| {
         format!("cannot replace the metadata copies, which need {target}; run this command again")
-    })
+    })?;
+    for drive in full_drives {
+        eprintln!(
+            "warning: {drive} is full, so only other nodes have the new metadata copies; free some space and run `shinglefs metadata copy`"
+        );
+    }
+    Ok(())
 }
 
 /// Returns `None` if `target` holds no column and no voter.

@@ -94,5 +94,54 @@ The runs had 57, 3 and 5 s of steal with 25603602, and 3, 6 and 26 s with 6b43c6
 | | 1.32 6.51 12.1 18.2 22.1 | 5.33 1.81 0.97 0.70 0.64 1.64 |
 
 - The median restore falls from 0.94 to 0.71 s, and the first from 1.8-5.6 s to 0.94 s at most.
-- Beside the competitor, checkpoints get faster from round to round instead of slower. **The first one takes about twice as long as before.** With both commits the rounds took about 40 s instead of 20, for a reason that was not traced.
+- Beside the competitor, checkpoints get faster from round to round instead of slower. **The first one takes about twice as long as before.** With both commits only five or six rounds, which should be 20 s apart, fitted into 250 s; the reason was not traced.
 - `standard` and the faults are unchanged. In three of six runs, the first `standard` checkpoint after the cluster's start took over 1.2 s, and waited for drives. The worst round with faults had a paused shard leader and a flapping node.
+
+## All speed changes: 285d0a61 against 7321e86e
+
+7321e86e aged the model. Each copy was started and stopped once before its load, for `upgrade finalize --timeout 20s`. That was too short for a new map leader, so **285d0a61 ran with protocol version 9**, in which shards do not report their paced demand for the headroom of K510. No other speed change depends on the version. The previous comparison ran with version 10.
+`standard`, restores and `samples,writes` had six rounds each. `--shape many-files,jobs --checkpoints 2` followed `standard` on the same cluster, and `--competitor samples --checkpoints 3` followed the restores.
+The timeout of a cluster was 255 s with 7321e86e, and 295 s with 285d0a61, so that it could print the competitor's report.
+
+The runs had 4, 4 and 263 s of steal with 7321e86e, and 4, 6 and **3,989 s** with 285d0a61. So the last run, in italics, lost 38% of the host's CPU time, and there was no time to repeat it. The conclusions rest on two runs of 285d0a61.
+
+| Load | 7321e86e | 285d0a61 |
+|---|---|---|
+| `standard` | 0.68 0.57 0.65 0.65 0.60 0.55 | 0.62 0.62 0.61 0.69 0.56 0.59 |
+| | 0.64 0.65 0.63 0.61 0.60 0.56 | 0.66 0.58 0.59 0.56 0.56 0.63 |
+| | 0.65 0.61 0.55 0.62 0.56 0.56 | *1.33 1.27 1.19 0.87 1.24 1.06* |
+| Restore | 3.48 0.88 0.90 0.79 0.74 0.78 | 0.91 0.65 0.71 0.63 0.65 0.64 |
+| | 4.42 0.81 0.83 0.88 0.83 0.97 | 0.99 0.62 0.71 0.67 0.70 0.67 |
+| | 6.49 0.94 0.77 0.87 0.76 1.24 | *5.67 1.09 1.00 0.90 0.77 0.79* |
+| Faults | 0.67 0.71 0.65 0.64 0.59 0.55 0.64 0.73 0.58 0.74 | 0.65 0.62 0.71 0.68 0.61 0.56 0.57 0.68 0.63 0.63 |
+| | 0.59 0.62 0.61 0.64 0.69 0.76 0.62 0.61 0.66 0.68 | 0.61 0.63 0.61 0.74 0.62 0.76 0.63 0.66 0.62 0.73 |
+| | 0.67 0.60 0.64 0.66 0.63 1.15 0.61 0.64 0.62 0.67 | *2.00 0.67 0.89 1.35 0.66 1.37 1.45 1.06 1.37 1.31* |
+| Their readers' worst 10 s | 96.1, 93.7, 88.7% | 99.8, 98.5, *90.7%* |
+| `--competitor samples,writes` | 1.85 3.53 19.5 20.8 20.6, timeout | 4.29 1.52 1.01 0.74 0.66 0.67 |
+| | 4.77 4.07 7.61 9.58 22.1, timeout | 4.60 1.30 0.78 0.82 0.66 0.63 |
+| | 2.65 3.34 18.4 18.1 23.4, timeout | *6.73 6.16 2.05 1.20 1.84, timeout* |
+| Their readers' worst 10 s; slowest reader | Not reported | 82.3, 85.1%; 100, 100% |
+| `--competitor samples` | 0.65 0.62 0.67; 0.65 0.59 0.62; 0.72 0.63 0.61 | 0.59 0.61 0.60; 0.56 0.59 0.59; *1.53 1.46 1.57* |
+| Their readers' p99 | 1.05, 1.13, 0.84 | 0.27, 0.21, *1.93* |
+| Their slowest reader | 92.0, 99.5, 99.7% | 99.9, 99.8, *70.9%* |
+| The competitor's reads a second | 927, 952, 954 | 1,251, 1,306, *471* |
+| `many-files` | 1.77 1.77; 1.83 1.76; 2.02 1.99 | 1.86 1.90; 1.77 1.76; *9.93 7.30* |
+| `jobs` | 3.05 3.24; 3.16 3.26; 3.06 3.18 | 2.98 3.10; 2.84 3.02; *6.50, timeout* |
+
+`compare posix` ran once after each run. Both third runs were disturbed.
+
+| | Checkpoint GB/s, CPU s/GB | Restore GB/s, CPU s/GB | Stream write, read | Small write, read | Create, stat, rename, unlink |
+|---|---|---|---|---|---|
+| 7321e86e | 4.26, 5.95 | 5.08, 5.75 | 1.40, 1.22 | 2.56, 7.74 | 6.42, 19.0, 4.63, 6.51 |
+| | 4.05, 6.17 | 5.11, 5.74 | 1.34, 1.23 | 2.49, 7.78 | 6.25, 18.4, 4.67, 6.28 |
+| | *2.29, 6.81* | *2.85, 6.72* | *1.03, 0.83* | *0.82, 1.73* | *1.56, 3.79, 1.39, 1.65* |
+| 285d0a61 | 4.29, 6.01 | 5.27, 5.61 | 1.39, 1.13 | 2.48, 7.28 | 5.84, 18.2, 4.38, 5.97 |
+| | 4.17, 6.19 | 5.12, 5.74 | 1.38, 1.12 | 2.52, 7.43 | 6.23, 17.7, 4.56, 6.35 |
+| | *2.81, 6.82* | *3.55, 6.20* | *1.00, 0.89* | *1.29, 3.42* | *3.07, 9.73, 2.66, 3.69* |
+
+- **`standard` gained nothing on this model**: the medians are 0.61 and 0.60 s, against a roofline of 0.39 and an aim of 0.55 for the worst. `jobs` is about 5% faster.
+- **Restores** have a median of 0.67 s instead of 0.87. Only the first after the cluster's start misses 0.8 s.
+- **Beside `samples,writes`**, the worst checkpoint falls from 21-23 s, nearly all for space, to 4.3-4.6 s. That is the first one, and it misses 3 s. It waited 3.6 s for grants, and in the second run 4.2 s for drives. The competitor wrote 2.2 MB/s, against 4.0 in the one run of 25603602 that reported it. Six rounds do not show whether this lasts for hours.
+- **Beside `samples`**, the readers' p99 is a quarter, and the competitor gets a third more. The slowest reader's 32% of K511 did not occur with 7321e86e either, so these runs cannot confirm that it is fixed.
+- **With faults**, no run on a quiet host exceeded 1.5 s with any commit. These runs of ten rounds are too short for the cleaner's backlog, and the round with the paused leader fell into the disturbed run.
+- Without drive timing, stream reads are 8% and small reads 5% slower in both pairs. That is about the range of 7321e86e's six runs above, so it is a lead and no result.

@@ -3,7 +3,7 @@
 //! Invariant: a grant keeps the outstanding credit within the shard's share of the free space. One for new
 //! bytes also keeps the usage plus that credit within each allotment. An overwrite needs no quota.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use imbl::OrdMap;
@@ -135,6 +135,8 @@ pub struct CreditTable {
     inherited_space_bytes: u64,
     /// The part of one session. It does not shrink while other mounts fill the space.
     inherited_share_bytes: u64,
+    /// The number of mount sessions at their latest listing, and those that still lack a row in `sessions`.
+    unreported_sessions: Option<(usize, BTreeSet<SessionId>)>,
     /// The allotments that are being lowered.
     lowered_allotments: BTreeMap<QuotaKey, Amount>,
     remote_needs: BTreeMap<QuotaKey, Amount>,
@@ -180,19 +182,32 @@ impl CreditTable {
 
     /// Counts one mount's share of the space as outstanding for each session of `list_mount_sessions` that has
     /// not reported. Counting the whole published credit would stop all writers until the last has.
+    ///
+    /// Every request runs it, so it lists the sessions only once after each [`Self::remove_expired`].
     pub fn estimate_inherited_space(
         &mut self,
         list_mount_sessions: impl FnOnce() -> Vec<SessionId>,
     ) {
         if self.published_bytes > 0 {
-            let mut sessions = list_mount_sessions();
-            let share_bytes = (self.space.exclusive_bytes / sessions.len().max(1) as u64)
+            let (session_count, unreported) = self.unreported_sessions.get_or_insert_with(|| {
+                let sessions = list_mount_sessions();
+                let unreported = (sessions.iter()).filter(|id| !self.sessions.contains_key(id));
+                (sessions.len(), unreported.copied().collect())
+            });
+            let share_bytes = (self.space.exclusive_bytes / (*session_count).max(1) as u64)
                 .max(self.inherited_share_bytes);
             self.inherited_share_bytes = share_bytes;
-            sessions.retain(|session| !self.sessions.contains_key(session));
             self.inherited_space_bytes =
-                (self.published_bytes).min(share_bytes * sessions.len() as u64);
+                (self.published_bytes).min(share_bytes * unreported.len() as u64);
         }
+    }
+
+    /// Returns the row of `session`, which counts as reported from now on.
+    fn register_session(&mut self, session: SessionId) -> &mut SessionCredit {
+        if let Some((_, unreported)) = &mut self.unreported_sessions {
+            unreported.remove(&session);
+        }
+        self.sessions.entry(session).or_default()
     }
 
     fn count_outstanding_space(&self) -> u64 {
@@ -231,7 +246,7 @@ impl CreditTable {
     }
 
     fn set_balance(&mut self, session: SessionId, account: Account, new: Balance) {
-        let balances = &mut self.sessions.entry(session).or_default().balances;
+        let balances = &mut self.register_session(session).balances;
         let old = balances.insert(account, new).unwrap_or_default();
         let [old_bytes, new_bytes] = [old, new].map(Balance::get_outstanding_bytes);
         if old_bytes != new_bytes {
@@ -259,7 +274,7 @@ impl CreditTable {
         report: &CreditReport,
     ) -> Vec<(Account, u64)> {
         self.merge_balances(session, &report.balances);
-        let credit = self.sessions.entry(session).or_default();
+        let credit = self.register_session(session);
         credit.version = credit.version.max(report.version);
         let reported = BTreeMap::from_iter(report.balances.iter().copied());
         let is_unreported = |(account, granted_bytes): &(Account, u64)| {
@@ -486,6 +501,7 @@ impl CreditTable {
         for id in Vec::from_iter(waiters.map(|(id, _)| *id)) {
             self.remove_waiter(id);
         }
+        self.unreported_sessions = None;
         for session in Vec::from_iter(self.sessions.keys().copied().filter(|id| !is_live(*id))) {
             for account in Vec::from_iter(self.sessions[&session].balances.keys().copied()) {
                 self.set_balance(session, account, Balance::default());
@@ -551,5 +567,45 @@ impl CreditTable {
                 allocation.longest_wait = allocation.longest_wait.max(requirement.wait_duration);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn inherited_space_follows_the_reports_with_one_listing_for_each_expiry() {
+        const SESSION_COUNT: u64 = 100;
+        const SHARE_BYTES: u64 = 1000;
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut table = CreditTable::new(&QuotaTable::default(), u64::MAX);
+        table.inherited_share_bytes = SHARE_BYTES;
+        let mut live_sessions = BTreeSet::from_iter((0..SESSION_COUNT).map(SessionId));
+        let mut unreported = live_sessions.clone();
+        let (listing_count, mut expiry_count) = (Cell::new(0), 0);
+        for _ in 0..300 {
+            let session = SessionId(random.random_range(0..SESSION_COUNT));
+            if random.random_ratio(1, 10) {
+                live_sessions.remove(&session);
+                table.remove_expired(|id| live_sessions.contains(&id), Instant::now());
+                expiry_count += 1;
+            } else if live_sessions.contains(&session) {
+                table.merge_report(session, &CreditReport::default());
+            }
+            unreported.remove(&session);
+            table.estimate_inherited_space(|| {
+                listing_count.set(listing_count.get() + 1);
+                Vec::from_iter(live_sessions.iter().copied())
+            });
+            let expected_bytes = SHARE_BYTES * unreported.len() as u64;
+            assert_eq!(table.inherited_space_bytes, expected_bytes);
+        }
+        assert!(listing_count.get() <= expiry_count + 1);
     }
 }

@@ -61,6 +61,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [The cleaner's throughput on the full topology](cleaner-throughput.md)
 - [What bounds the cleaner's copies](cleaner-copies.md)
 - [Where the main job's time goes](time-breakdown.md)
+- [The main job at full size, after the changes for speed](full-size-runs.md)
 
 ## Drives and repair
 

@@ -7,7 +7,7 @@ One host can neither age `model-full` nor run 1,504 mounts. In the [earlier runs
 The smallest cluster for that has 80 storage machines of 3 cores, which age 128 zones in 20 minutes, 32 of 6 cores for 1,440 mounts of readers and churn, and 16 for the ranks.
 
 The changes to the cleaner, the burst's ramp, reads and failover were each measured on one host or in the simulator, which have neither 1,504 mounts nor 80 nodes' CPU limits. That leaves a second question for the same cluster:
-**What do checkpoints take with those changes, alone, beside another user and with two faults; what do restores take; and is every byte intact afterwards?** No run at this size has finished that verification.
+**What do checkpoints take with those changes, alone, beside another user and with two faults; what do restores take; and is every byte intact afterwards?** No run below finished that verification. [full-size-runs.md](full-size-runs.md) has the answer and the current table.
 
 ## Setting
 

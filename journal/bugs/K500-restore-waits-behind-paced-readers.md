@@ -16,7 +16,7 @@ The simulator did not reproduce the reader at 32% at the normal pace. [K701](K70
 
 ## Fix
 
-A burst serves only urgent reads, however late. Paced streams have none, churn does not deny it, and late prefetches suspend the cleaner's higher weight. [The figures](../restore-tail.md) are from the simulator, so both bugs stay listed until real clusters confirm them.
+A burst serves only urgent reads, however late. Paced streams have none, churn does not deny it, and late prefetches suspend the cleaner's higher weight. [The figures](../restore-tail.md) are from the simulator. [On 80 nodes](../full-size-runs.md#restores), six restores then took 0.86 to 1.36 s.
 
 ## Cost
 

@@ -25,7 +25,7 @@ That first rule missed an orphan that is adopted within its own session. The sce
 
 ## Cost
 
-An unrelated orphan of that session and age is fenced too, as is a later child of the container's first process. An orphan escapes if it is older than the open, has called `setsid`, or was adopted by a subreaper of its own session: only a process itself can read `PR_GET_CHILD_SUBREAPER`. After a worker's replacement, only the sessions of live holders are known.
+An unrelated orphan of that session and age is fenced too, as is a later child of the container's first process. An orphan escapes if it is older than the open, has called `setsid`, or was adopted by a subreaper of its own session: only a process itself can read `PR_GET_CHILD_SUBREAPER`. By a review's reading, so does the orphan of a holder that entered a container with `setns` and kept its session. After a worker's replacement, only the sessions of live holders are known.
 
 ## Tests
 

@@ -30,4 +30,6 @@ An independent test showed that `remove` then failed on a full cluster. The fix 
 
 A later full test run showed that one full node also failed `drain --wait`, if it happened to hold a copy (`trash/does_not_block_drain_beside_full_spare_node`). A recovery uses the most recent copy, so the commands now accept a full holder once each group has a new copy on another node, and name its drive. That group has fewer than three new copies until the holder has space. Taking the cleaner's reserve was rejected, because a node's first copy would never return it.
 
+By a review's reading, two cases remain. The drain still fails if its target has a copy and another holder is full from the start. And a periodic copy that began before the last move can count as new.
+
 The first version chose the nodes by the command's cached map, so `remove` sometimes asked the node that had just stopped, and failed (`administration/drain_keeps_metadata_copies`). It now uses the leader's map.

@@ -54,7 +54,7 @@ Without a cleaner, at 1.75 times the pace, three runs each:
 | The growing window, and 1 s instead of 2 s for streams that are not paced | 94.0% to 94.8% | Halves the window of a restore on busy drives, and gained nothing on the aged cluster |
 | At least 60 ms of slack for each cell of distance (one run, other seed) | 97.5%, against 90.2% | The restore took 6.3 instead of 3.9 s |
 
-[At full size](../full-size-runs.md#the-readers-start), mounts that had been used before got 96% in two runs. The one run on new mounts met K830.
+[At full size](../full-size-runs.md#the-readers-start), mounts that had been used before got 96% in three runs. New mounts got 83% and 90.0%, so the bug remains for them.
 
 ## Cost
 

@@ -17,7 +17,7 @@ and beside a lost voter every commit needs that log.
 **The backlog was limited for each segment, and not for each drive.** Each fault leaves open segments beside their replacements, and a new leader does not know which of them were disjoint.
 At the limit of open segments, all of them take stripes. In one trace, 35 segments on 120 drives were granted the whole checkpoint within 0.2 s. In another, one drive wrote for 1.4 s without a pause.
 
-Both are reproduced on small clusters. They do not explain the figures [at full size](../full-size-runs.md#with-faults): with both fixes, a dead metadata drive still gave 6.5 s, beside the new [K830](K830-root-failover-repeats.md).
+Both are reproduced on small clusters. They do not explain the figures [at full size](../full-size-runs.md#with-faults): with both fixes, a dead metadata drive still gave 6.5 s, before the fix of [K830](K830-root-failover-repeats.md). After it, 15 kills and pauses gave 1.05 to 5.18 s.
 
 ## Fix
 

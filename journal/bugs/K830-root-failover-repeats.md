@@ -16,21 +16,31 @@ Every path begins on that shard, so all jobs stall. No call failed. Six further 
 
 ## Cause
 
-**Not established.** In the longest stall, two voters led in turn. While they led, their machines used about 45% to 65% of three cores, and lost 13% to 40% of their demand to steal. Commits took 0.25 to 1.6 s, of which applying took up to 0.76 s,
-and the log grew by about 45 entries a second, against 700 afterwards. The voters were reported as flapping, and mounts relayed their calls to them.
+The fix of [K721](K721-failover-forgets-credit.md) (3e3152b8) added `CreditTable::estimate_inherited_space`, so release 7321e86e does not have it. Until every session had reported in the new term, each access to the credit table listed and looked up all sessions,
+while it held the table's lock and read the shard's state. Every mount's report is such an access, so the work grew with the square of the mounts.
 
-The lead is a profile of a new leader, from the checkpoint of 6.5 s. In its first three seconds, 33 of 103 samples were in `CreditTable::estimate_inherited_space`, and few afterwards.
-It came with the fix of [K721](K721-failover-forgets-credit.md) (3e3152b8), so release 7321e86e does not have it. Until every session has reported in the new term, each access to the credit table lists and looks up all sessions,
-while it holds the table's lock and reads the shard's state. Every mount's report is such an access, so the work grows with the square of the mounts. A leader that falls behind is replaced, and its successor starts again.
-
-No profile covers one of the long stalls, and no run had that call removed.
+That function had 33 of 103 samples in a new leader's first three seconds, and 171 of 687 and 81 of 311 on one voter during stalls of 39 and 20 s.
+In the longest stall, two voters led in turn. Commits took 0.25 to 1.6 s, of which applying took up to 0.76 s, and the log grew by about 45 entries a second, against 700 afterwards.
+The voters were reported as flapping, and each successor started the same work again. Which timeout ended each term was not traced.
 
 A wrong guess: the stall without a fault was first blamed on a storage machine with 90% steal. But the slow calls waited for shard 0, of which that machine was no voter.
 
 ## Fix
 
-None yet. Not tried: computing that estimate once a second, or counting the sessions that have not reported.
+The leader lists its sessions once a second, and removes each from that list when it reports (fd1312fe). In two successive runs on the same cluster, the root shard's leader was killed and paused in turn, each time beside a second fault:
+
+| Code | Checkpoints, in seconds | Steal: median of the storage machines |
+|---|---|---|
+| 285d0a61 | **38.6**, 5.41, **20.4**, 3.42, 1.76, **29.7**, 2.16, 3.19, 2.97 | 16% |
+| fd1312fe | 1.90, 1.63, 1.61, 2.86, 1.63, 2.18, 1.61, 1.48, 1.68, 1.05 | 10% |
+
+The three long stalls had 4 to 10 elections each, counted over all groups. With the fix, no interval had more than three. Five further faults of that run hit other shards' leaders, and gave 1.39 to 5.18 s, which is [K501](K501-checkpoint-beside-a-failing-leader.md).
+The runs did not alternate, and steal was falling.
+
+## Cost
+
+The estimate can count an ended session for up to a second longer.
 
 ## Tests
 
-None.
+`inherited_space_follows_the_reports_with_one_listing_for_each_expiry` counts the listings. No test has that many mounts.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use rustix::fs::{Gid, Mode, Uid};
 use serde::Deserialize;
+use sha2::{Digest, Sha256};
 use tonic::{Request, Status};
 
 use crate::Reply;
@@ -24,6 +25,9 @@ const CREATE_DELETE_VOLUME: i32 = 1;
 const EXPAND_VOLUME: i32 = 9;
 /// Pods run as any user. Only root can reach a volume through the host's mount.
 const DEFAULT_MODE: u32 = 0o777;
+/// The CSI specification's limit for a string.
+const MAX_VOLUME_ID_BYTES: usize = 128;
+const HASHED_NAME_PREFIX: &str = "sha256-";
 
 #[derive(clap::Args)]
 pub struct ControllerArguments {
@@ -87,6 +91,20 @@ fn parse_parameters(values: &HashMap<String, String>) -> Result<Parameters, Stat
         }
     }
     Ok(parameters)
+}
+
+/// Returns the path of the volume `name`. A hash replaces a name that no directory can have, that makes the
+/// id too long, or that looks like such a hash.
+fn get_volume_path(volume_directory: &Path, name: &str) -> PathBuf {
+    let path = volume_directory.join(name);
+    let is_usable = Path::new(name).file_name() == Some(name.as_ref())
+        && path.as_os_str().len() < MAX_VOLUME_ID_BYTES
+        && !name.starts_with(HASHED_NAME_PREFIX);
+    if is_usable {
+        return path;
+    }
+    let hash = format!("{:x}", Sha256::digest(name));
+    volume_directory.join(format!("{HASHED_NAME_PREFIX}{}", &hash[..32]))
 }
 
 impl CapacityRange {
@@ -234,10 +252,9 @@ impl ControllerService {
 
     /// The quota is the last step, and so marks a complete volume.
     fn create_volume(&self, request: &Creation) -> Result<CreatedVolume, Status> {
-        let is_one_name = Path::new(&request.name).file_name() == Some(request.name.as_ref());
         require_field(
-            is_one_name && !request.name.contains('\0'),
-            "a name that is valid for a directory",
+            !request.name.is_empty() && !request.name.contains('\0'),
+            "a name without a NUL",
         )?;
         require_field(!request.accesses.is_empty(), "volume_capabilities")?;
         if request.content_source.is_some() {
@@ -254,7 +271,7 @@ impl ControllerService {
             parse_parameters(&request.parameters)?,
         );
         let (path, mut capacity_bytes) = (
-            self.volume_directory.join(&request.name),
+            get_volume_path(&self.volume_directory, &request.name),
             range.choose_bytes()?,
         );
         self.record_volume(&path, &parameters)?;
@@ -397,11 +414,8 @@ impl Controller for ControllerService {
     }
 
     async fn create_volume(&self, request: Request<Creation>) -> Reply<CreatedVolume> {
-        let volume_id = format!(
-            "/{}/{}",
-            self.volume_directory.display(),
-            request.get_ref().name
-        );
+        let path = get_volume_path(&self.volume_directory, &request.get_ref().name);
+        let volume_id = format!("/{}", path.display());
         self.run_call(volume_id, request, Self::create_volume).await
     }
 

@@ -111,6 +111,22 @@ def check_parameters(driver: Driver) -> None:
     ]
 
 
+def check_unusual_names(cluster, driver: Driver) -> None:
+    """K650. Each name gets its own directory in /kubernetes, and an id of at most 128 bytes."""
+    parent = f"{cluster.mounts[0]}/kubernetes"
+    expected_entries = os.listdir(parent)
+    names = ["..", ".", "../outside", "/outside", "a/b", "a/", "n" * 116, "n" * 117, "é" * 64]
+    volumes = [driver.create_volume(name, MIB) for name in names]
+    assert volumes[names.index("n" * 116)] == "/kubernetes/" + "n" * 116
+    assert driver.create_volume(names[0], MIB) == volumes[0]
+    volumes.append(driver.create_volume(os.path.basename(volumes[0]), MIB))
+    assert len(set(volumes)) == len(volumes) == len(os.listdir(parent)) - len(expected_entries)
+    for volume in volumes:
+        assert os.path.dirname(volume) == "/kubernetes" and len(volume.encode()) <= 128
+        driver.expect_code("OK", "DeleteVolume", volume_id=volume)
+    assert os.listdir(parent) == expected_entries
+
+
 def check_refusals(cluster, driver: Driver) -> None:
     os.makedirs(corpus := f"{cluster.mounts[0]}/static/corpus")
     write_file(f"{corpus}/sample", b"sample")
@@ -126,7 +142,7 @@ def check_refusals(cluster, driver: Driver) -> None:
     for access in create_access(flags=("suid",)), {"block": {}, "mode": {"number": 1}}:
         driver.publish_volume("/static", "refused", "INVALID_ARGUMENT", access=access)
     assert not os.path.exists(f"{cluster.scratch_directory}/refused")
-    for name, parameters in ("..", {}), ("a/b", {}), ("a", {"mode": "9"}), ("a", {"size": "1"}):
+    for name, parameters in ("", {}), ("a\0b", {}), ("a", {"mode": "9"}), ("a", {"size": "1"}):
         request = describe_creation(name, MIB, **parameters)
         driver.expect_code("INVALID_ARGUMENT", "CreateVolume", **request)
 
@@ -203,6 +219,7 @@ def check_cluster(cluster) -> None:
     check_existing_directories(cluster, first)
     check_life_cycle(cluster, first, second)
     check_parameters(first)
+    check_unusual_names(cluster, first)
     check_refusals(cluster, first)
     if program := os.environ.get("CSI_SANITY"):
         options = {

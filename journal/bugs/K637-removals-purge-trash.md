@@ -20,7 +20,7 @@ Letting each replica's trash grow to the cap was rejected: a node with many smal
 
 ## Cost
 
-Under churn, a node uses up to half a `shard_memory` more, and its snapshots are larger. Enough removals still purge older ones early.
+Under churn, a node uses up to half a `shard_memory` more, and its snapshots are larger. Enough removals still purge older ones early. That has no fix while the trash is in memory: the other choices are to refuse removals, or to run out of memory.
 
 ## Tests
 

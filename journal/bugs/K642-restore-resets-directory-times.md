@@ -20,10 +20,12 @@ The first version used the first restored entry. An independent test showed that
 
 Rejected: the latest time of a directory's entries, which is wrong after `utimensat` or a copy; and one time for each directory, which fits only the latest deletion.
 
+One case has no fix. `rm d/model.tmp; rm -r d` makes the same calls as an `rm -r d` that starts with `model.tmp`, and only a guess from the pause between them could tell the two apart. The restore takes the time before the first call, which the directory did have.
+
 ## Cost
 
 16 bytes for each entry of the trash. It needs the rules `V8`. An interrupted restore leaves the time of the restore on the directories that it has brought back.
 
 ## Tests
 
-`trash/trash_restore_resets_directory_times`, `trash/restored_directory_is_not_older_than_its_files` and `trash/restore_keeps_time_of_directory_with_omitted_file`.
+`trash/trash_restore_resets_directory_times`, `trash/restored_directory_is_not_older_than_its_files` and `trash/restore_keeps_time_of_directory_with_omitted_file`. The marked `trash/restore_keeps_time_of_directory_after_temporary_file` shows the remainder.

@@ -26,4 +26,4 @@ A failed overwrite in this mode loses the earlier checkpoint.
 
 ## Tests
 
-`names/repeated_save_without_collectives_keeps_one_step`, which needs PyTorch. No test shows the remainder.
+`names/repeated_save_without_collectives_keeps_one_step`, and the marked `names/failed_overwrite_without_collectives_keeps_a_step`. Both need PyTorch.

@@ -73,11 +73,7 @@ impl PageCache {
         // The notification sets the size, and may then wait for a page of this fill.
         let confirmation = async {
             sleep(POLL_INTERVAL).await;
-            let file = LoopbackFile::find(self).await?;
-            while file.get_size().await.ok()? < size_bytes {
-                sleep(POLL_INTERVAL).await;
-            }
-            Some(())
+            self.wait_for_kernel_size(size_bytes).await
         };
         tokio::select! {
             biased;

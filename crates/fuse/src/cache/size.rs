@@ -366,17 +366,22 @@ impl PageCache {
     async fn raise_before_reply(self: &Arc<Self>, size_bytes: u64) -> bool {
         let confirmation = async {
             sleep(LOCKED_PAGE_TIMEOUT).await;
-            let file = LoopbackFile::find(self).await?;
-            while file.get_size().await.ok()? < size_bytes {
-                sleep(POLL_INTERVAL).await;
-            }
-            Some(())
+            self.wait_for_kernel_size(size_bytes).await
         };
         tokio::select! {
             biased;
             result = self.prepare_extension(size_bytes) => result.is_ok(),
             result = timeout(REPLY_TIMEOUT, confirmation) => result == Ok(Some(())),
         }
+    }
+
+    /// Waits until the kernel's size is at least `size_bytes`. Returns `None` if the mount cannot reach the file.
+    pub(super) async fn wait_for_kernel_size(self: &Arc<Self>, size_bytes: u64) -> Option<()> {
+        let file = LoopbackFile::find(self).await?;
+        while file.get_size().await.ok()? < size_bytes {
+            sleep(POLL_INTERVAL).await;
+        }
+        Some(())
     }
 
     /// Does what [`wait_for_changes`] does, for a truncation or lowering that may block `changes`.

@@ -88,7 +88,7 @@ impl File {
         let get_version = || self.get_cached_attributes().data_version;
         let data_version = get_version();
         if let Some(sample) = inode.buffer.sample_range(&range, data_version) {
-            self.check_range(&range)?;
+            self.check_read_range(&range).await?;
             let buffers = read_committed(sample.end_offset, &sample.writes).await?;
             if sample.writes.is_empty() && sample.end_offset <= offset
                 || inode
@@ -101,8 +101,20 @@ impl File {
         }
         inode.wait_for_commits().await?;
         let parts = inode.buffer.list_uncommitted_parts(&range);
-        self.check_range(&range)?;
+        self.check_read_range(&range).await?;
         overlay_stores(read_committed(0, &[]).await?, offset, &parts)
+    }
+
+    /// Fails if `range` lacks dropped bytes. A dropped append follows the current size, not the cached one.
+    async fn check_read_range(&self, range: &Range<u64>) -> Result<()> {
+        match self.check_range(range) {
+            Err(_) if range.end > self.get_cached_attributes().size_bytes => {
+                // Boxed, so that the common path's future stays small.
+                Box::pin(self.inode.fetch_page(range.start)).await?;
+                self.check_range(range)
+            }
+            result => result,
+        }
     }
 
     /// Shortens a read that starts inside the known size to end there, so that it needs no RPC.

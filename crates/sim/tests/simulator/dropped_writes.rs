@@ -11,10 +11,10 @@ use shinglefs_sim::{Cluster, ClusterOptions};
 
 use crate::quotas::start_cluster;
 
-const EXCEEDED: Result<()> = Err(Error::File(FileError::QuotaExceeded));
+const CONFLICT: Result<()> = Err(Error::File(FileError::WriteConflict));
 
-/// Returns a handle of client 0 whose stores to the bytes 100 to 200 are dropped, and the nested
-/// directories above its file.
+/// Returns a handle of client 0 whose write of the bytes 100 to 200 is dropped, and the nested
+/// directories above its file. Client 1 has punched the last of them during a partition.
 fn start_dropped_write() -> (Cluster, File, [InodeId; 3]) {
     let (mut cluster, directories @ [.., inner]) = start_cluster(1);
     let file = cluster.run_on_client(0, async move |client| {
@@ -22,10 +22,19 @@ fn start_dropped_write() -> (Cluster, File, [InodeId; 3]) {
         let file = client.create_file(new_inode, Access::ReadWrite).await?;
         file.write(WritePosition::At(0), &[1; 100]).await?;
         file.flush().await?;
-        file.record_dropped_range(100..200, FileError::QuotaExceeded.into());
+        file.write(WritePosition::At(100), &[2; 100]).await?;
         Result::<_>::Ok(file)
     });
-    (cluster, file.unwrap(), directories)
+    let (file, host) = (file.unwrap(), &cluster.hosts[cluster.options.node_count]);
+    let inode = file.get_cached_attributes().inode;
+    cluster.network.isolate_host(&host.name);
+    cluster.run_on_client(1, async move |client| {
+        let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
+        file.change_range(199, 1, true, false).await.unwrap();
+    });
+    cluster.network.heal_partitions();
+    cluster.run_for(Duration::from_secs(10));
+    (cluster, file, directories)
 }
 
 /// Renames an entry onto itself, which has the same conditions as any other rename.
@@ -46,8 +55,8 @@ fn no_handle_reads_a_dropped_range_while_its_writer_is_open() {
     let inode = file.get_cached_attributes().inode;
     cluster.run_on_client(0, async move |client| {
         let reader = client.open_file(inode, Access::ReadOnly).await.unwrap();
-        assert_eq!(reader.read(0, 200).await.map(drop), EXCEEDED);
-        assert_eq!(file.close().await, EXCEEDED);
+        assert_eq!(reader.read(0, 200).await.map(drop), CONFLICT);
+        assert_eq!(file.close().await, CONFLICT);
         assert_eq!(reader.read(0, 200).await.unwrap().concat(), [1; 100]);
     });
 }
@@ -57,28 +66,28 @@ fn incomplete_file_is_not_published_until_it_is_rewritten() {
     let (mut cluster, file, [outer, _, inner]) = start_dropped_write();
     let inode = file.get_cached_attributes().inode;
     cluster.run_on_client(0, async move |client| {
-        assert_eq!(file.flush().await, EXCEEDED);
+        assert_eq!(file.flush().await, CONFLICT);
         assert_eq!(file.read(0, 100).await.unwrap().concat(), [1; 100]);
-        assert_eq!(file.read(0, 101).await.map(drop), EXCEEDED);
-        assert_eq!(file.write(WritePosition::At(0), &[3]).await, EXCEEDED);
-        assert_eq!(file.close().await, EXCEEDED);
+        assert_eq!(file.read(0, 101).await.map(drop), CONFLICT);
+        assert_eq!(file.write(WritePosition::At(0), &[3]).await, CONFLICT);
+        assert_eq!(file.close().await, CONFLICT);
         drop(file);
-        assert_eq!(publish_entry(&client, inner, "file").await, EXCEEDED);
-        assert_eq!(publish_entry(&client, outer, "directory").await, EXCEEDED);
+        assert_eq!(publish_entry(&client, inner, "file").await, CONFLICT);
+        assert_eq!(publish_entry(&client, outer, "directory").await, CONFLICT);
         let (parent, name) = create_path(inner, "link");
         let link = client.create_link(CreateLink {
             parent,
             name,
             inode,
         });
-        assert_eq!(link.await.map(drop), EXCEEDED);
+        assert_eq!(link.await.map(drop), CONFLICT);
         let reader = client.open_file(inode, Access::ReadOnly).await.unwrap();
         assert_eq!(reader.read(0, 200).await.unwrap().concat(), [1; 100]);
-        assert_eq!(reader.sync_data().await, EXCEEDED);
+        assert_eq!(reader.sync_data().await, CONFLICT);
     });
     cluster.run_on_client(0, async move |client| {
         let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
-        for (offset, expected) in [(100, EXCEEDED), (150, Ok(()))] {
+        for (offset, expected) in [(100, CONFLICT), (150, Ok(()))] {
             assert_eq!(
                 file.write(WritePosition::At(offset), &[2; 50]).await,
                 Ok(())
@@ -102,18 +111,18 @@ fn rename_of_large_tree_fails_only_for_its_own_incomplete_file() {
             create_directory(middle, &index.to_string()).await;
         }
         assert_eq!(publish_entry(&client, outer, "other").await, Ok(()));
-        assert_eq!(publish_entry(&client, outer, "directory").await, EXCEEDED);
-        assert_eq!(client.sync_all().await, EXCEEDED);
+        assert_eq!(publish_entry(&client, outer, "directory").await, CONFLICT);
+        assert_eq!(client.sync_all().await, CONFLICT);
         assert_eq!(
             [client.flush_all().await, client.flush_all().await],
-            [EXCEEDED, Ok(())]
+            [CONFLICT, Ok(())]
         );
         assert_eq!(
             remove_path(&client, &create_path(inner, "file"), false).await,
             Ok(())
         );
         assert_eq!(publish_entry(&client, outer, "directory").await, Ok(()));
-        assert_eq!(file.close().await, EXCEEDED);
+        assert_eq!(file.close().await, CONFLICT);
     });
 }
 
@@ -135,14 +144,14 @@ fn incomplete_files_have_no_limit() {
                 .create_file(new_inode, Access::ReadWrite)
                 .await
                 .unwrap();
-            file.record_dropped_range(0..1, FileError::QuotaExceeded.into());
+            file.record_dropped_range(0..1, FileError::WriteConflict.into());
         };
         drop_store("first".into()).await;
         let names = stream::iter(0..FILE_COUNT).map(|index| index.to_string());
         names.for_each_concurrent(512, drop_store).await;
         drop_store("last".into()).await;
-        assert_eq!(publish_entry(client, directory, "first").await, EXCEEDED);
-        assert_eq!(publish_entry(client, directory, "last").await, EXCEEDED);
+        assert_eq!(publish_entry(client, directory, "first").await, CONFLICT);
+        assert_eq!(publish_entry(client, directory, "last").await, CONFLICT);
     });
 }
 
@@ -152,7 +161,7 @@ fn record_of_deleted_file_ends() {
     cluster.run_on_client(0, async move |client| {
         assert_eq!(
             (file.close().await, client.count_incomplete_files()),
-            (EXCEEDED, 1)
+            (CONFLICT, 1)
         );
         drop(file);
         remove_path(&client, &create_path(inner, "file"), false)
@@ -160,5 +169,26 @@ fn record_of_deleted_file_ends() {
             .unwrap();
         tokio::time::sleep(Duration::from_secs(25)).await;
         assert_eq!(client.count_incomplete_files(), 0);
+    });
+}
+
+#[test]
+fn dropped_append_fails_no_read_of_earlier_remote_appends() {
+    let (mut cluster, [.., inner]) = start_cluster(1);
+    let file = cluster.run_on_client(0, async move |client| {
+        let new_inode = describe_inode(&create_path(inner, "file"));
+        let creation = client.create_file(new_inode, Access::ReadWrite);
+        creation.await.unwrap()
+    });
+    let inode = file.get_cached_attributes().inode;
+    cluster.run_on_client(1, async move |client| {
+        let file = client.open_file(inode, Access::ReadWrite).await.unwrap();
+        file.write(WritePosition::Append, &[1; 100]).await.unwrap();
+        file.close().await.unwrap();
+    });
+    cluster.run_on_client(0, async move |_| {
+        file.record_lost_append();
+        assert_eq!(file.read(0, 100).await.unwrap().concat(), [1; 100]);
+        assert!(file.read(0, 101).await.is_err());
     });
 }

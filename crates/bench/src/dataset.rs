@@ -279,6 +279,8 @@ impl Dataset {
 
 #[cfg(test)]
 mod tests {
+    use rustix::fs::inotify;
+
     use super::*;
     use crate::settings::{Profile, SetupArguments};
 
@@ -299,7 +301,7 @@ mod tests {
     }
 
     #[test]
-    fn verification_reports_wrong_byte_in_any_directory() {
+    fn verification_opens_each_directory_once_and_reports_wrong_bytes() {
         let root = tempfile::tempdir().unwrap();
         let roots = [root.path().to_owned()];
         let files = FileSet::new("tree", vec![16; FILES_PER_DIRECTORY + 1]);
@@ -313,6 +315,14 @@ mod tests {
             std::fs::write(&spec.path, spec.generate_content()).unwrap();
         }
         files.verify_files(&roots, 4).unwrap();
+        let watcher = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+        let flags = inotify::WatchFlags::OPEN | inotify::WatchFlags::CLOSE_NOWRITE;
+        inotify::add_watch(&watcher, roots[0].join("tree"), flags).unwrap();
+        files.verify_files(&roots, 1).unwrap();
+        let mut buffer = [std::mem::MaybeUninit::uninit(); 4096];
+        let mut events = inotify::Reader::new(&watcher, &mut buffer);
+        let event_count = std::iter::from_fn(|| events.next().ok().map(drop)).count();
+        assert_eq!(event_count, 4, "each directory is opened and closed once");
         for spec in list_specs().take(8) {
             let mut content = spec.generate_content();
             content[15] ^= 1;

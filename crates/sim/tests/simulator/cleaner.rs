@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use shinglefs_client::Client;
 use shinglefs_protocol::cluster::ClusterStatus;
-use shinglefs_protocol::drive::IoClass;
+use shinglefs_protocol::drive::{IoClass, ReadBlocks};
 use shinglefs_protocol::maintenance::SealSegment;
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, Stream};
 use shinglefs_protocol::worker::CleanSegment;
@@ -407,4 +407,95 @@ fn copies_use_the_memory_of_absent_copies() {
     let window_count = cluster.observer.get_event_count("copy window read") - initial_count;
     assert!(window_count <= 24, "window_count={window_count}");
     verify_files(&mut cluster, &lengths);
+}
+
+#[test]
+fn copy_hedges_no_stripe_that_waits_behind_other_copies_on_one_drive() {
+    const ZONE_BYTES: usize = 64 << 10;
+    let options = ClusterOptions {
+        data_drive_timing: Some(TimingModel::for_hard_disk(2048)),
+        ..ClusterOptions::default()
+    };
+    let mut cluster = start_cluster_for_copies(options, ZONE_BYTES);
+    write_files(&mut cluster, &[22 * 15 * STRIPE_BYTES]);
+    // Each segment has a column on each of the ten remaining drives.
+    let segments = list_live_segments(&mut cluster);
+    let drive = segments[0].layout.columns[0].drive;
+    let initial_count = cluster.observer.get_event_count("hedging a stripe");
+    let task = cluster.start_client(10, async move |client| {
+        let writer = SegmentWriter::new(Sessions::new(client.cluster().clone()));
+        let write_stripe = async || {
+            let (start_time, pieces) = (Instant::now(), vec![vec![1].into()]);
+            let stream = Stream::Survivor(OLDEST_GENERATION);
+            let write = writer.write_pieces(ShardId::ROOT, stream, IoClass::Clean, pieces);
+            write.await.unwrap();
+            start_time.elapsed().as_secs_f64()
+        };
+        write_stripe().await;
+        // The drive merges no reads at this distance.
+        let cells = (segments.iter()).flat_map(|segment| {
+            (0..segment.committed_block_count)
+                .step_by(3)
+                .map(move |block| (segment, block))
+        });
+        let reads = cells.map(async |(segment, first_block)| {
+            let mut columns = segment.layout.columns.iter();
+            let request = ReadBlocks {
+                location: *columns.find(|column| column.drive == drive).unwrap(),
+                first_block,
+                block_count: 1,
+                class: IoClass::Clean,
+                slack: Duration::ZERO,
+            };
+            let timeout = Duration::from_secs(60);
+            let call = (client.cluster()).call_drive(drive, &request, Vec::new(), timeout);
+            call.await.unwrap();
+        });
+        let write_after_reads = async {
+            sleep(Duration::from_millis(100)).await;
+            write_stripe().await
+        };
+        tokio::join!(join_all(reads), write_after_reads).1
+    });
+    let seconds = cluster.wait_for_task("a stripe", task);
+    let hedge_count = cluster.observer.get_event_count("hedging a stripe") - initial_count;
+    assert!(
+        hedge_count == 0 && (4.5..10.0).contains(&seconds),
+        "hedge_count={hedge_count}, seconds={seconds}"
+    );
+}
+
+#[test]
+fn short_copies_double_the_task_limit_of_a_full_cluster() {
+    let mut options = ClusterOptions {
+        shard_count: 1,
+        ..ClusterOptions::default()
+    };
+    options.data_geometry.zone_count = 24;
+    options.data_geometry.zone_size_bytes = 128 << 10;
+    let mut cluster = Cluster::start(7, options);
+    let lengths = fill_cluster(&mut cluster);
+    for host in &cluster.hosts[..12] {
+        host.drives[1].pending_faults.lock().extra_latency_ms = 100;
+    }
+    let kept_lengths = Vec::from_iter(lengths.iter().copied().step_by(7));
+    let mut removed_lengths = lengths;
+    removed_lengths.retain(|length_bytes| !kept_lengths.contains(length_bytes));
+    remove_files(&mut cluster, &mut removed_lengths, 1);
+    let (mut max_count, mut task_limit) = (0, 2);
+    for _ in 0..200 {
+        let usage = cluster.run_on_admin(async |auditor| auditor.get_status().await.usage);
+        max_count = max_count.max(usage.sum_shards(|shard| shard.maintenance.cleaning_task_count));
+        // The reserve has one destination for each ordinary task.
+        let zone_count: u64 = (usage.nodes.values())
+            .map(|node| u64::from(node.reserved_zone_count))
+            .sum();
+        task_limit = task_limit.max(zone_count / 10);
+        cluster.run_for(Duration::from_millis(100));
+    }
+    assert!(
+        (task_limit + 1..=2 * task_limit).contains(&max_count),
+        "max_count={max_count}, task_limit={task_limit}"
+    );
+    verify_files(&mut cluster, &kept_lengths);
 }

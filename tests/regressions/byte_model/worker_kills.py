@@ -2,9 +2,10 @@
 Two upgrades in a row precede some kills.
 
 A call may then fail, but only on a mount whose worker has been killed since the file was opened,
-or as the first `fsync` after a loss that only `close` has reported. No call may hang or return
-wrong bytes. A failure leaves unknown what the calls since the last `fsync` have changed, so each
-byte must then have a value that it has had since.
+or as the first `fsync` after a loss that only `close` has reported. Between kills, a read or a
+store may fail only on pages that may have lost a change. No call may hang or return wrong bytes.
+A failure leaves unknown what the calls since the last `fsync` have changed, so each byte must then
+have a value that it has had since.
 """
 
 import contextlib
@@ -14,7 +15,7 @@ import threading
 import time
 from random import Random
 
-from byte_model.model import CHANGE_KINDS, FileModel
+from byte_model.model import CHANGE_KINDS, PAGE_BYTES, FileModel
 from byte_model.runner import WORKERS_PER_MOUNT, parse_arguments
 from byte_model.worker import (
     CALL_TIMEOUT_SECONDS,
@@ -55,6 +56,66 @@ class WorkerKiller:
             durations.append(time.monotonic() - start_time)
         median, maximum = sorted(durations)[kill_count // 2], max(durations)
         log(f"{kill_count} workers were replaced: median {median:.2f} s, maximum {maximum:.2f} s")
+
+
+class RangeCheckingWorker(Worker):
+    """Turns the failure of a read or a store into a violation, unless a kill explains it."""
+
+    def __init__(self, mount_index, mount_path):
+        super().__init__(mount_index, mount_path)
+        self.killer, self.min_size = None, 0
+        # The first and last page of each write and store since the last successful `fsync`.
+        self.unsynced_pages = []
+        # Those at each earlier failure. Their reads fail again after a later loss.
+        self.dropped_pages = []
+
+    def get_pages(self, call):
+        match call:
+            case ("write", _, offset, data) | ("store", offset, data):
+                end = offset + len(data)
+            case ("read", _, offset, length):
+                end = offset + length
+            case ("append", _, _):
+                offset, end = self.min_size, MAX_FILE_BYTES
+        return [offset // PAGE_BYTES, max(offset, end - 1) // PAGE_BYTES]
+
+    def may_have_lost_change(self, call):
+        first, last = self.get_pages(call)
+        pages = self.unsynced_pages + self.dropped_pages
+        return bool(pages) and first <= max(pages) and min(pages) <= last
+
+    def read_other_pages(self):
+        """After a failure, read the pages below and above those that may have lost a change."""
+        self.dropped_pages += self.unsynced_pages
+        pages = self.dropped_pages or [-1]
+        start, end = max(0, min(pages)) * PAGE_BYTES, (max(pages) + 1) * PAGE_BYTES
+        for offset, length in (0, start), (end, MAX_FILE_BYTES - end):
+            if length > 0:
+                with contextlib.suppress(CallError):
+                    self.run_call("read", "direct", offset, length)
+
+    def run_call(self, *call):
+        epochs, name = self.killer.epochs, call[0]
+        start_epoch = epochs[self.mount_index]
+        try:
+            result = super().run_call(*call)
+        except CallError as error:
+            is_between_kills = start_epoch % 2 == 0 and epochs[self.mount_index] == start_epoch
+            is_access = name in ("read", "store")
+            if is_between_kills and is_access and not self.may_have_lost_change(call):
+                pages = self.unsynced_pages + self.dropped_pages
+                raise ViolationError(f"{error}, beside changes of pages {pages}") from None
+            raise
+        finally:
+            if name in ("write", "append", "store"):
+                self.unsynced_pages += self.get_pages(call)
+        if name == "sync":
+            self.unsynced_pages = []
+        elif name == "get_size":
+            self.min_size = result
+        elif name == "truncate":
+            self.min_size = min(self.min_size, call[2])
+        return result
 
 
 class LockedFile:
@@ -120,6 +181,7 @@ class LockedFile:
                 self.failure_count += 1
                 wait_until(lambda: epochs[index] % 2 == 0, CALL_TIMEOUT_SECONDS, 0.005)
                 open_epoch = epochs[index]
+                worker.read_other_pages()
                 if not close_all_descriptors(worker) and error.call_name != "sync":
                     with contextlib.suppress(CallError):
                         worker.run_call("sync")
@@ -137,10 +199,12 @@ def close_all_descriptors(worker):
 
 def run_kills(cluster, arguments):
     mounts, random = list(enumerate(cluster.mounts)), Random(arguments.first_seed)
-    groups = [[Worker(*mount) for mount in mounts] for _ in range(WORKERS_PER_MOUNT)]
+    groups = [[RangeCheckingWorker(*mount) for mount in mounts] for _ in range(WORKERS_PER_MOUNT)]
     for index in range(len(groups)):
         write_file(f"{cluster.mounts[0]}/file-{index}", b"")
     killer = WorkerKiller(cluster, Random(random.random()), arguments.seed_count)
+    for worker in itertools.chain(*groups):
+        worker.killer = killer
     files = [LockedFile(f"file-{index}", random, killer) for index in range(len(groups))]
     futures = [
         (start_thread(file.run_worker, Random(random.random()), worker), workers)

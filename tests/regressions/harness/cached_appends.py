@@ -13,6 +13,20 @@ from harness.files import read_file, write_file
 from harness.pid_namespace import start_isolated_mount
 
 DURATION_SECONDS, STALL_SECONDS = 20, 2.9
+SHORT_STALL_SECONDS, SLOW_SECONDS = 0.95, 0.3
+
+
+def count_stalls(durations):
+    """Return how many of one writer's iterations took 3 s, or else repeatedly 1 s.
+
+    An overloaded host also causes iterations of 1 s, but many more slow ones below that.
+    """
+    slow, short, long = (
+        sum(duration > limit for duration in durations)
+        for limit in (SLOW_SECONDS, SHORT_STALL_SECONDS, STALL_SECONDS)
+    )
+    log(f"of {len(durations)} iterations, {slow} took 0.3 s, {short} took 1 s and {long} took 3 s")
+    return short if short >= 3 + (slow - short) else long
 
 
 def create_record(length_bytes):
@@ -21,7 +35,7 @@ def create_record(length_bytes):
 
 def append_records(path, deadline):
     """Return the number of stalled iterations."""
-    descriptor, stall_count = os.open(path, os.O_RDWR), 0
+    descriptor, durations = os.open(path, os.O_RDWR), []
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
     while (start_time := time.monotonic()) < deadline:
         length_bytes = random.choice([0, 100, 4096, 5000, 20000])
@@ -31,10 +45,8 @@ def append_records(path, deadline):
             os.fsync(descriptor)
         if random.random() < 0.3:
             os.pread(descriptor, 9000, max(0, os.fstat(descriptor).st_size - 5000))
-        if (duration := time.monotonic() - start_time) > STALL_SECONDS:
-            log(f"{path}: an iteration took {duration:.1f} s, until {time.strftime('%X')}")
-            stall_count += 1
-    return stall_count
+        durations.append(time.monotonic() - start_time)
+    return count_stalls(durations)
 
 
 def check_appends(cluster, remote_writer_count):

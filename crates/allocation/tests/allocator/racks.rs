@@ -69,10 +69,26 @@ fn rack_outage_narrows_segments_only_if_they_can_survive_loss_of_rack() {
 
 #[test]
 fn rack_full_of_garbage_starts_cleaner_and_delays_writers() {
-    let mut model = create_model(&[4; 5]);
-    set_available_zones(&mut model, 0..4, 0);
-    assert_eq!(model.advance_time(TICK).writable_segment_count, 0);
-    assert!(is_waiting(model.allocate_segment(BULK)));
+    for rack_sizes in [[4; 5], [3, 4, 4, 4, 4], [2, 4, 4, 4, 4], [2, 6, 2, 2, 2]] {
+        let mut model = create_model(&rack_sizes);
+        set_available_zones(&mut model, 0..rack_sizes[0] as _, 0);
+        let usage = model.advance_time(TICK);
+        assert_eq!(usage.writable_segment_count, 0, "{rack_sizes:?}");
+        assert!(is_waiting(model.allocate_segment(BULK)), "{rack_sizes:?}");
+    }
+}
+
+/// These racks store most at a width of eight, for which four of them suffice.
+#[test]
+fn rack_full_of_garbage_delays_no_segment_that_fits_the_other_racks() {
+    let mut model = create_model(&[3, 4, 4, 4, 5]);
+    set_available_zones(&mut model, 0..3, 0);
+    assert!(model.advance_time(TICK).writable_segment_count > 0);
+    let drives = model.allocate_segment(BULK).unwrap();
+    assert_eq!(
+        (drives.len(), count_max_rack_columns(&model, &drives)),
+        (8, 2)
+    );
 }
 
 #[test]

@@ -4,9 +4,10 @@ use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::XattrFlags;
+use rustix::fs::{AtFlags, XattrFlags};
 use rustix::io::Errno;
 
 use crate::fixture::{BINARY_PATH, Workspace, get_errno, repeat_during, wait_until};
@@ -52,18 +53,29 @@ pub fn start_caching_mount(workspace: &Workspace) -> Result<(Mount, PathBuf)> {
 }
 
 pub fn busy_path_needs_no_lookups_by_default(workspace: &Workspace) -> Result<()> {
-    // One step, because a longer walk can outlast the TTL on a slow host.
-    let parent = File::open(workspace.get_path(0, ""))?;
-    let stat_child = || rustix::fs::statat(&parent, "a", rustix::fs::AtFlags::empty()).map(drop);
-    let mount = &workspace.mounts[0];
-    wait_until("a stat needs one request for each directory", || {
-        (0..50).try_for_each(|_| stat_child())?;
-        let initial_count = count_replies(mount)?;
-        stat_child()?;
-        let reply_count = count_replies(mount)? - initial_count;
-        assert!(reply_count >= 2, "attributes are cached: {reply_count}");
-        Ok(reply_count == 2)
-    })
+    const TTL: Duration = Duration::from_millis(16);
+    let (mount, parent) = (&workspace.mounts[0], File::open(workspace.get_path(0, ""))?);
+    for depth in [1, 20] {
+        let path = vec!["a"; depth as usize].join("/");
+        fs::create_dir_all(workspace.get_path(0, &path))?;
+        let stat_path = || rustix::fs::statat(&parent, &path, AtFlags::empty()).map(drop);
+        wait_until("a stat needs one request for each directory", || {
+            let mut min_duration = Duration::MAX;
+            for _ in 0..50 {
+                let start_time = Instant::now();
+                stat_path()?;
+                min_duration = min_duration.min(start_time.elapsed());
+            }
+            let initial_count = count_replies(mount)?;
+            stat_path()?;
+            let reply_count = count_replies(mount)? - initial_count;
+            assert!(reply_count > depth, "attributes are cached: {reply_count}");
+            // On an emulated CPU, the names of a long path expire before its next walk.
+            let is_host_slow = depth > 1 && min_duration > TTL;
+            Ok(reply_count <= (3 * depth).div_ceil(2) || is_host_slow)
+        })?;
+    }
+    Ok(())
 }
 
 pub fn cached_name_ends_with_rename_or_removal(workspace: &Workspace) -> Result<()> {

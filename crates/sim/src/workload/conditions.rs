@@ -10,6 +10,7 @@ use shinglefs_protocol::cluster::ClusterUsage;
 use shinglefs_protocol::{Error, FileError, PARITY_COLUMN_COUNT, SegmentId};
 use tokio::time::sleep;
 
+use super::locked_file::LockedFile;
 use super::{Application, Model};
 
 /// The age of the usage summary on which a client or a shard may act.
@@ -101,8 +102,14 @@ impl Model {
 impl Application {
     /// A lock ends with its session, and another host may then change the bytes of the buffered writes.
     pub(super) fn is_lost_lock_conflict(&self, start_ms: u64, error: &Error) -> bool {
-        *error == FileError::WriteConflict.into()
+        let has_conflict = |file: &LockedFile| file.has_conflict(self.host_index, start_ms);
+        let is_permitted = *error == FileError::WriteConflict.into()
             && (self.model.conditions.lock()).may_have_expired(self.host_index, start_ms)
+            && self.model.locked_files.iter().any(has_conflict);
+        if is_permitted {
+            (self.model.observer).count_event("application error: write conflict");
+        }
+        is_permitted
     }
 
     /// Panics unless the conditions permit `error` in an operation that began at `start_ms`.

@@ -3,6 +3,8 @@
 //! Each holder must find the previous holder's flushed changes, then some prefix of its other
 //! changes (I4), and nothing from a holder whose session has expired.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -58,6 +60,21 @@ impl Change {
                 .take(length_bytes)
                 .for_each(|byte| *byte = 0),
             Self::Truncate { size_bytes } => content.resize(size_bytes, 0),
+        }
+    }
+
+    fn get_range(self) -> Range<usize> {
+        match self {
+            Self::Write {
+                offset,
+                length_bytes,
+                ..
+            }
+            | Self::PunchHole {
+                offset,
+                length_bytes,
+            } => offset..offset + length_bytes,
+            Self::Truncate { size_bytes } => size_bytes..usize::MAX,
         }
     }
 
@@ -120,9 +137,35 @@ impl FileState {
     }
 }
 
+/// The hosts that may get `WriteConflict`: another host has changed bytes that they had not flushed.
+#[derive(Default)]
+struct Conflicts {
+    /// By host index.
+    unflushed_ranges: BTreeMap<usize, Vec<Range<usize>>>,
+    /// The time of the latest such change, by the index of the host that it affects.
+    times_ms: BTreeMap<usize, u64>,
+}
+
+impl Conflicts {
+    fn record_change(&mut self, host_index: usize, change: Change, time_ms: u64) {
+        let range = change.get_range();
+        let overlaps = |other: &Range<usize>| other.start < range.end && range.start < other.end;
+        for (&other_index, ranges) in &self.unflushed_ranges {
+            if other_index != host_index && ranges.iter().any(overlaps) {
+                self.times_ms.insert(other_index, time_ms);
+            }
+        }
+        if matches!(change, Change::Write { .. }) {
+            let ranges = self.unflushed_ranges.entry(host_index).or_default();
+            ranges.push(range);
+        }
+    }
+}
+
 pub struct LockedFile {
     inode: InodeId,
     is_flock: bool,
+    conflicts: Mutex<Conflicts>,
     state: Mutex<FileState>,
 }
 
@@ -131,8 +174,14 @@ impl LockedFile {
         Self {
             inode,
             is_flock,
+            conflicts: Mutex::default(),
             state: Mutex::default(),
         }
+    }
+
+    /// Whether another host has changed unflushed bytes of `host_index` since `start_ms`.
+    pub fn has_conflict(&self, host_index: usize, start_ms: u64) -> bool {
+        (self.conflicts.lock().times_ms.get(&host_index)).is_some_and(|&ms| ms >= start_ms)
     }
 
     /// Calls `update` unless a later holder has taken over. Returns whether it did.
@@ -236,6 +285,7 @@ impl Application {
             let is_recorded =
                 model.update_state(&holder, |state| state.pending_changes.push(change));
             change.apply(&mut content);
+            (model.conflicts.lock()).record_change(self.host_index, change, self.get_time_ms());
             self.send_change(inode, file, change).await?;
             if self.generator.random_bool(flush_probability) {
                 let observed = read_to_end(file, 1 << 20).await?;
@@ -247,6 +297,7 @@ impl Application {
             }
             if remaining_count == 0 || self.generator.random_bool(flush_probability) {
                 verify_credit(file.flush().await)?;
+                (model.conflicts.lock().unflushed_ranges).remove(&self.host_index);
                 assert!(
                     is_recorded,
                     "{inode} accepted {change:?} after its lock was lost"

@@ -9,7 +9,7 @@ use shinglefs_protocol::session::SESSION_TIMEOUT;
 use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_sim::files::{create_path, describe_inode, read_file};
 use shinglefs_sim::{Cluster, ClusterOptions};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::dropped_writes::publish_entry;
 use crate::metadata_drives::{ROOT_GROUP, list_voters};
@@ -31,6 +31,8 @@ enum Step {
     /// A conflicting step of client 1 then waits for the end of the session of client 0.
     IsolateWriter,
     HealPartitions,
+    /// The same, this many seconds later. The next step begins at once.
+    HealAfterSeconds(u64),
     WaitSeconds(u64),
     KillLeader,
     RestartNodes,
@@ -80,6 +82,13 @@ fn assert_outcome(steps: &[Step], expected_result: Result<()>, expected_content:
                 file.change_range(offset, 2, true, false).await.unwrap();
             }),
             HealPartitions => cluster.network.heal_partitions(),
+            HealAfterSeconds(seconds) => {
+                let network = cluster.network.clone();
+                cluster.spawn_on_client(1, async move |_| {
+                    sleep(Duration::from_secs(seconds)).await;
+                    network.heal_partitions();
+                });
+            }
             IsolateWriter => cluster
                 .network
                 .isolate_host(&cluster.hosts[node_count].name),
@@ -153,6 +162,20 @@ fn holder_keeps_its_writes_across_a_partition_within_its_session() {
         ];
         assert_outcome(&steps, Ok(()), expected);
     }
+}
+
+#[test]
+fn holder_that_returns_during_a_recall_commits_before_the_waiting_change() {
+    for write in [BufferWrite(1), BufferAppend] {
+        for seconds in [1, 20] {
+            let healing = HealAfterSeconds(seconds);
+            let steps = [IsolateWriter, write, healing, TruncateFile, CommitWrite(0)];
+            assert_outcome(&steps, Ok(()), "bb");
+        }
+    }
+    let healing = HealAfterSeconds(20);
+    let steps = [IsolateWriter, BufferWrite(1), healing, CommitWrite(0)];
+    assert_outcome(&steps, Ok(()), "bba");
 }
 
 #[test]

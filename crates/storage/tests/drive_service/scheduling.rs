@@ -16,6 +16,8 @@ const CELL_BLOCK_COUNT: u32 = 32;
 /// The longest read command.
 const SLICE_BLOCK_COUNT: u64 = 8;
 const CELL_READ_COUNT: u64 = CELL_BLOCK_COUNT as u64 / SLICE_BLOCK_COUNT;
+/// That of `user_shares`.
+const MAX_BURST_TIME: Duration = Duration::from_millis(800);
 
 async fn start_with_cache(capacity_bytes: usize) -> Fixture {
     let config = DriveConfig {
@@ -183,6 +185,16 @@ async fn read_cells(
 
 #[tokio::test(start_paused = true)]
 async fn write_burst_takes_three_quarters_of_drive_and_delays_reads_little() {
+    check_write_burst(Duration::from_secs(2), Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_burst_waits_for_one_burst_of_readers_that_start_with_it() {
+    check_write_burst(Duration::ZERO, MAX_BURST_TIME).await;
+}
+
+/// The writes start `write_delay` after the reads. They get 3/4 of the time beyond `read_burst_time`.
+async fn check_write_burst(write_delay: Duration, read_burst_time: Duration) {
     let fixture = start_with_cache(0).await;
     let sources = join_all([1, 2].map(|allocation| fixture.write_column(allocation, 128))).await;
     let write_burst = async |first_allocation: u64| {
@@ -198,7 +210,7 @@ async fn write_burst_takes_three_quarters_of_drive_and_delays_reads_little() {
     let idle_time = write_burst(10).await;
     let (mut latencies, mut other_latencies) = (Vec::new(), Vec::new());
     let write_after_read_burst = async {
-        sleep(Duration::from_secs(2)).await;
+        sleep(write_delay).await;
         write_burst(20).await
     };
     let contended_time = tokio::select! {
@@ -206,7 +218,7 @@ async fn write_burst_takes_three_quarters_of_drive_and_delays_reads_little() {
         () = read_cells(&fixture, sources[0], IoClass::Read, &mut latencies) => unreachable!(),
         () = read_cells(&fixture, sources[1], IoClass::Read, &mut other_latencies) => unreachable!(),
     };
-    let write_share = idle_time.div_duration_f64(contended_time);
+    let write_share = idle_time.div_duration_f64(contended_time - read_burst_time);
     let max_latency = latencies.into_iter().chain(other_latencies).max().unwrap();
     println!("{idle_time:?} idle, {contended_time:?} contended, slowest read {max_latency:?}");
     assert!((0.73..0.77).contains(&write_share), "{write_share}");

@@ -9,6 +9,7 @@ import fcntl
 import mmap
 import multiprocessing
 import os
+import select
 import signal
 
 from harness.calls import get_outcome, wait_until
@@ -39,7 +40,7 @@ def run_opener(mount, kind, connection):
         os._exit(0)
     wait_until(lambda: os.getppid() != parent_pid, 10)
     fcntl.flock(os.open(f"{mount}/{kind}.lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
-    connection.send("locked")
+    connection.send(os.getpid())
     connection.recv()
     if kind == "descriptor":
         address = map_file(descriptor, mmap.PROT_READ)
@@ -50,14 +51,14 @@ def run_opener(mount, kind, connection):
 
 
 def check_cluster(cluster):
-    (first_mount, second_mount), connections = cluster.mounts, []
+    (first_mount, second_mount), connections, process_descriptors = cluster.mounts, [], []
     for kind in KINDS:
         write_file(f"{first_mount}/{kind}", b"." * 4096)
         connection, daemon_connection = multiprocessing.Pipe()
         if os.fork() == 0:
             run_opener(first_mount, kind, daemon_connection)
             signal.pause()
-        assert connection.recv() == "locked"
+        process_descriptors.append(os.pidfd_open(connection.recv()))
         connections.append(connection)
     write_file(f"{first_mount}/unrelated", b"." * 4096)
     unrelated_mapping = mmap.mmap(os.open(f"{first_mount}/unrelated", os.O_RDWR), 0)
@@ -76,7 +77,8 @@ def check_cluster(cluster):
             violations.append(f"msync of the {kind} returned {result}, and the file has {actual}")
     # Such a mount must take this process for a holder, until the exits of the real ones have ended.
     if is_ptrace_capability_dropped():
-        assert wait_until(lambda: get_outcome(os.utime, first_mount) == "ok", 30)
+        for descriptor in process_descriptors:
+            assert select.select([descriptor], [], [], 60)[0]
     unrelated_mapping[:3] = b"new"
     if (outcome := get_outcome(unrelated_mapping.flush)) != "ok":
         violations.append(f"msync of a process without a lock returned {outcome}")

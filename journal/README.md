@@ -141,6 +141,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Fault test on real mounts](fault-test.md)
 - [A test suite that can fail, in less time](test-suite.md)
 - [Review of the tests that two rewrites changed](test-review.md)
+- [Are the tests as strict as before?](test-strictness.md)
 - [Do the regression tests fail on the release?](regression-evidence.md)
 - [Code review for wrong answers and data loss](code-review.md)
 - [The independent checks of format 1](final-check.md)

@@ -93,4 +93,4 @@ Not built: reading any eight of a dense victim's ten columns, which would free a
 ## Tests
 
 `placement::survivor_segment_is_replaced_only_after_a_copy_has_found_its_drive_faulty` and `hedge_of_a_mount_borrows_no_survivor_tail_on_its_faulty_drive` fail without their changes.
-The later hedges and the short copies have no test, and `cleaner::copies_use_the_memory_of_absent_copies` also passes without the borrowing.
+So do the [tests](test-strictness.md#tests-against-the-removal-of-a-fix) of the later hedges, the short copies and the borrowing.

@@ -29,6 +29,9 @@ class _CheckedFile(io.FileIO):
     """Keeps the error of a write, which the finalizer of a wrapping stream would discard."""
 
     write_error: OSError | None = None
+    _is_descriptor_shared = False
+    # The target of the last `seek` after `fileno`, unless a truncation has followed it.
+    _seek_offset = 0
 
     def write(self, data: Any, /) -> int:  # noqa: ANN401
         try:
@@ -36,6 +39,26 @@ class _CheckedFile(io.FileIO):
         except OSError as error:
             self.write_error = error
             raise
+
+    def fileno(self) -> int:
+        self._is_descriptor_shared = True
+        return super().fileno()
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        offset = super().seek(offset, whence)
+        self._seek_offset = offset if self._is_descriptor_shared else 0
+        return offset
+
+    def truncate(self, size: int | None = None, /) -> int:
+        self._seek_offset = 0
+        return super().truncate(size)
+
+    def check_writes(self, descriptor: int) -> None:
+        """NumPy writes through `fileno`, ignores an error of its last block, and seeks past it."""
+        if self.write_error:
+            raise self.write_error
+        if self._seek_offset and self._seek_offset > os.fstat(descriptor).st_size:
+            raise OSError(errno.EIO, "A write through fileno() is incomplete")
 
 
 @contextmanager
@@ -165,8 +188,7 @@ def _create_file(
             with _name_path_in_errors(path):
                 stream.close()
         with _name_path_in_errors(path):
-            if file.write_error:
-                raise file.write_error
+            file.check_writes(descriptor)
             if template_name:
                 _copy_permissions(descriptor, directory_descriptor, template_name)
             os.fsync(descriptor)

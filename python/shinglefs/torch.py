@@ -11,6 +11,7 @@ import dataclasses
 import fcntl
 import os
 import re
+import threading
 import uuid
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -107,15 +108,17 @@ class CheckpointWriter(FileSystemWriter):  # type: ignore[misc]
     def __init__(self, path: str | os.PathLike[str], *arguments: Any, **options: Any) -> None:  # noqa: ANN401
         super().__init__(path, *arguments, **options)
         self.fs = _AtomicFileSystem()
+        # By thread, because the saves of `async_save` can overlap on one writer.
+        self._lock_ids: dict[int, str] = {}
 
     def prepare_global_plan(self, plans: list[SavePlan]) -> list[SavePlan]:
         """Removes the data files of failed saves."""
         directory = Path(self.path)
         if self.use_collectives:
             with _lock_directory(directory) as lock_file:
-                self._lock_id = uuid.uuid4().hex
+                lock_id = self._lock_ids[threading.get_ident()] = uuid.uuid4().hex
                 lock_file.truncate(0)
-                print(self._lock_id, end="", file=lock_file, flush=True)
+                print(lock_id, end="", file=lock_file, flush=True)
                 _remove_files(directory, _list_unused_names(directory))
         else:
             # Each rank publishes separately. A failed save must not load with its earlier files.
@@ -126,15 +129,14 @@ class CheckpointWriter(FileSystemWriter):  # type: ignore[misc]
     def write_data(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:
         """Chooses the names here, because a planner's cache would repeat those of a global plan."""
         directory, prefix = Path(self.path), plan.storage_data.prefix
-        self.fs.template_name = None
+        template_name = None
         if any(
             (directory / name).exists() for name in (_GLOBAL_METADATA_NAME, f"{prefix}0.distcp")
         ):
             names = _list_names(directory, _DATA_NAME)
-            self.fs.template_name = max(
-                names, key=lambda name: name.startswith(prefix), default=None
-            )
+            template_name = max(names, key=lambda name: name.startswith(prefix), default=None)
             prefix += f"{uuid.uuid4().hex[-16:]}_"
+        self.fs.template_name = template_name
         storage_data = dataclasses.replace(plan.storage_data, prefix=prefix)
         results = super().write_data(dataclasses.replace(plan, storage_data=storage_data), planner)
         # PyTorch 2.10 only prints the exception of a thread.
@@ -153,8 +155,10 @@ class CheckpointWriter(FileSystemWriter):  # type: ignore[misc]
             names = _list_names(directory, _DATA_NAME) - new_names
             _remove_files(directory, {name for name in names if name.startswith(f"__{self.rank}_")})
             return
+        # A caller of the single steps may finish a save on another thread.
+        lock_id = self._lock_ids.pop(threading.get_ident(), None) or self._lock_ids.popitem()[1]
         with _lock_directory(directory) as lock_file:
-            if lock_file.read() != self._lock_id:
+            if lock_file.read() != lock_id:
                 raise FileExistsError(f"a later save to {directory} has superseded this one")
             super().finish(metadata, results)
             names = _list_names(directory, _DATA_NAME, _METADATA_NAME)

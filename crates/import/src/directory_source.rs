@@ -40,8 +40,10 @@ pub fn read_directory(root: PathBuf) -> impl Stream<Item = Result<SourceEntry>> 
         .map(|result| result?)
         .map_ok(move |(mut entry, metadata)| {
             if !metadata.is_dir() && metadata.nlink() > 1 {
+                // The source can give the number of a deleted inode to a new one.
+                let generation = metadata.created().or_else(|_| metadata.modified()).ok();
                 let target = link_targets
-                    .entry((metadata.dev(), metadata.ino()))
+                    .entry((metadata.dev(), metadata.ino(), generation))
                     .or_insert_with(|| entry.path.clone());
                 if *target != entry.path {
                     entry.content = Content::HardLink {

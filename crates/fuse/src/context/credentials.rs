@@ -103,9 +103,18 @@ impl Credentials {
     /// Returns what `cp -a` would leave of the permissions `source`, in a new file with `default_gid`.
     pub fn limit_permissions(&self, source: Permissions, default_gid: u32) -> Permissions {
         let is_member = self.gids.contains(&source.gid);
-        let capabilities = CapabilitySet::CHOWN | CapabilitySet::FOWNER | CapabilitySet::FSETID;
-        if self.uid == source.uid && is_member || self.has_capability(capabilities, source) {
-            return source;
+        if self.uid == source.uid && is_member || self.has_capability(CapabilitySet::CHOWN, source)
+        {
+            // `chown` clears both bits, and only a later `chmod` can set them.
+            let cleared_bits = match (self.may_act_as_owner(source), self.may_set_setgid(source)) {
+                (true, true) => 0,
+                (true, false) => SETGID,
+                (false, _) => SETUID | SETGID,
+            };
+            return Permissions {
+                mode: source.mode & !cleared_bits,
+                ..source
+            };
         }
         Permissions {
             mode: source.mode & !(SETUID | SETGID),

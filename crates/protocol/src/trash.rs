@@ -54,7 +54,7 @@ pub struct DescribeTrash {
     pub inodes: Vec<InodeId>,
 }
 
-/// Returns those of the deleted `inodes` that have lost bytes, or a segment with over two erased columns.
+/// Returns those of `inodes`, deleted or not, that have lost bytes, or a segment with over two erased columns.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListDamagedTrash {
     pub shard: ShardId,

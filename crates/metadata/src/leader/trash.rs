@@ -175,7 +175,13 @@ impl TrashService {
             }
             Err(_) => true,
         };
-        inodes.retain(|inode| state.trash.list_extents(*inode).any(is_damaged));
+        // A file that is open, or has another link, is not in the trash.
+        inodes.retain(|&inode| {
+            let live_extents = state.extents.list_extents(inode, 0..u64::MAX);
+            live_extents
+                .chain(state.trash.list_extents(inode))
+                .any(is_damaged)
+        });
         Ok(inodes)
     }
 

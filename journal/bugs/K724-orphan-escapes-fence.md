@@ -16,7 +16,7 @@ Descent was read from the current chain of parents, and an orphan's leads to `in
 
 A process has the session of its original parent, unless it leads its own. So one whose parent has another session is an orphan. It counts as a holder, with its descendants, if it has a holder's session and started after the open of the locked file.
 
-That first rule missed an orphan that is adopted within its own session. The scenario passed on a host, and failed in CI; under `unshare --pid` it failed with the same message. In a container, the first process usually shares the session of all others. `/proc` shows which process is first in its namespace, so its children now count as orphans too. An independent test showed that this fenced an unrelated container of the session, so they count only for holders that descend from that process.
+That first rule missed an orphan that is adopted within its own session. The scenario passed on a host, and failed in CI; under `unshare --pid` it failed with the same message. In a container, the first process usually shares the session of all others. `/proc` shows which process is first in its namespace, so its children now count as orphans too. An independent test showed that this fenced an unrelated container of the session, so they count only for holders that descend from that process or are in its pid namespace. The second condition was missing at first, and the orphan of a holder that had entered with `nsenter` escaped.
 
 | Rejected option | Why |
 |---|---|
@@ -25,8 +25,8 @@ That first rule missed an orphan that is adopted within its own session. The sce
 
 ## Cost
 
-An unrelated orphan of that session and age is fenced too, as is a later child of the container's first process. An orphan escapes if it is older than the open, has called `setsid`, or was adopted by a subreaper of its own session: only a process itself can read `PR_GET_CHILD_SUBREAPER`. By a review's reading, so does the orphan of a holder that entered a container with `setns` and kept its session. After a worker's replacement, only the sessions of live holders are known.
+An unrelated orphan of that session and age is fenced too, as is a later child of the container's first process. An orphan escapes if it is older than the open, has called `setsid`, or was adopted by a subreaper of its own session: only a process itself can read `PR_GET_CHILD_SUBREAPER`. So does one that a holder has started in a container which the holder is not in itself: it looks like the unrelated container's job. After a worker's replacement, only the sessions of live holders are known.
 
 ## Tests
 
-`locks/lost_lock_fences_orphaned_descendant`, `locks/lost_lock_fences_orphan_in_container` and `locks/lost_lock_spares_unrelated_container`. The marked `locks/lost_lock_fences_orphan_of_subreaper` shows the remainder. Each gives the holder a new session, so that the process that runs the tests does not decide the result.
+`locks/lost_lock_fences_orphaned_descendant`, `locks/lost_lock_fences_orphan_in_container`, `locks/lost_lock_fences_orphan_of_entered_container` and `locks/lost_lock_spares_unrelated_container`. The marked `locks/lost_lock_fences_orphan_of_subreaper` shows the remainder. Each gives the holder a new session, so that the process that runs the tests does not decide the result.

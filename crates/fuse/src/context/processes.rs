@@ -45,10 +45,47 @@ pub enum InheritedFiles {
 #[derive(Clone, Copy)]
 pub struct Orphan {
     pub session_id: i32,
-    /// The parent, if that is a namespace's `init` in the same session. It adopts only its descendants.
-    pub init_id: Option<i32>,
+    /// The parent, if that is a namespace's `init` in the same session.
+    pub init: Option<NamespaceInit>,
     /// In `CLOCK_BOOTTIME`.
     pub start_time: Duration,
+}
+
+/// The first process of a pid namespace. It adopts the orphans of its descendants, and of the processes that
+/// have entered the namespace.
+#[derive(Clone, Copy)]
+pub struct NamespaceInit {
+    process_id: i32,
+    /// `None` if the mount may not trace it.
+    namespace_id: Option<u64>,
+}
+
+/// What the orphaned descendants of some processes still have in common with those.
+#[derive(Default)]
+pub struct Lineage {
+    session_ids: BTreeSet<i32>,
+    /// It includes the processes themselves.
+    ancestor_ids: BTreeSet<i32>,
+    namespace_ids: BTreeSet<u64>,
+}
+
+impl Lineage {
+    /// Adds the first of `process_ids`. The others are its ancestors.
+    pub fn add_process(&mut self, process_ids: &[i32]) {
+        self.ancestor_ids.extend(process_ids);
+        if let Some(&id) = process_ids.first() {
+            self.session_ids.extend(find_session_id(id));
+            self.namespace_ids.extend(find_namespace_id(id));
+        }
+    }
+
+    pub fn may_include(&self, orphan: Orphan) -> bool {
+        self.session_ids.contains(&orphan.session_id)
+            && orphan.init.is_none_or(|init| {
+                self.ancestor_ids.contains(&init.process_id)
+                    || (init.namespace_id).is_some_and(|id| self.namespace_ids.contains(&id))
+            })
+    }
 }
 
 /// What can give a process the locks of another one that is not its ancestor.
@@ -95,9 +132,15 @@ pub fn list_fork_parents(process_ids: &[i32]) -> Vec<i32> {
         .collect()
 }
 
-pub fn find_session_id(process_id: i32) -> Option<i32> {
+fn find_session_id(process_id: i32) -> Option<i32> {
     // SAFETY: the call takes no pointer.
     Some(unsafe { libc::getsid(process_id) }).filter(|id| *id >= 0)
+}
+
+/// Returns the inode number of the pid namespace of `process_id`.
+fn find_namespace_id(process_id: i32) -> Option<u64> {
+    let status = rustix::fs::stat(format!("/proc/{process_id}/ns/pid")).ok()?;
+    Some(status.st_ino)
 }
 
 fn read_start_time(process_id: i32) -> Option<Duration> {
@@ -123,7 +166,10 @@ fn identify_orphan(process_ids: &[i32]) -> Option<Orphan> {
     }
     Some(Orphan {
         session_id,
-        init_id,
+        init: init_id.map(|process_id| NamespaceInit {
+            process_id,
+            namespace_id: find_namespace_id(process_id),
+        }),
         start_time: read_start_time(id)?,
     })
 }

@@ -29,8 +29,7 @@ use crate::cache::unconfirmed_pages::drop_unconfirmed_pages;
 use crate::context::RequestContext;
 use crate::context::callers::Caller;
 use crate::context::processes::{
-    CACHE_TTL, InheritedFiles, Orphan, Process, ProcessScan, Processes, find_session_id,
-    list_fork_parents,
+    CACHE_TTL, InheritedFiles, Lineage, Orphan, Process, ProcessScan, Processes, list_fork_parents,
 };
 use crate::convert::RequestResult;
 use crate::expiring_map::ExpiringMap;
@@ -53,10 +52,8 @@ struct Holder {
     /// It has only `lock`.
     set: Arc<LockSet>,
     identity: HolderIdentity,
-    /// The sessions of its `process_ids`.
-    session_ids: BTreeSet<i32>,
-    /// The processes that have taken the lock, and their ancestors.
-    ancestor_ids: BTreeSet<i32>,
+    /// That of its `process_ids`.
+    lineage: Lineage,
     record: Record,
 }
 
@@ -121,19 +118,14 @@ impl Holder {
     fn new(lock: Arc<ExclusiveLock>, identity: HolderIdentity, record: Record) -> Self {
         let set = Arc::new(LockSet::default());
         set.add_lock(&lock);
+        let mut lineage = Lineage::default();
+        (identity.process_ids.iter())
+            .filter_map(|id| Caller::from_thread_id(*id as u32)?.list_process_ids())
+            .for_each(|ids| lineage.add_process(&ids));
         Self {
             lock,
             set,
-            session_ids: identity
-                .process_ids
-                .iter()
-                .copied()
-                .filter_map(find_session_id)
-                .collect(),
-            ancestor_ids: (identity.process_ids.iter())
-                .filter_map(|id| Caller::from_thread_id(*id as u32)?.list_process_ids())
-                .flatten()
-                .collect(),
+            lineage,
             identity,
             record,
         }
@@ -162,11 +154,7 @@ impl Holder {
     }
 
     fn may_be_ancestor_of(&self, orphan: Orphan) -> bool {
-        self.session_ids.contains(&orphan.session_id)
-            && orphan.start_time >= self.open_time
-            && orphan
-                .init_id
-                .is_none_or(|id| self.ancestor_ids.contains(&id))
+        orphan.start_time >= self.open_time && self.lineage.may_include(orphan)
     }
 
     /// `scans` has that of `process`, and then those of its ancestors.
@@ -311,22 +299,19 @@ impl LockHolders {
         });
         let Holder {
             identity,
-            session_ids,
-            ancestor_ids,
+            lineage,
             record,
             ..
         } = &mut holders[index];
-        ancestor_ids.extend(ids.iter());
-        session_ids.extend(
-            process_ids
-                .into_iter()
-                .flatten()
-                .copied()
-                .filter_map(find_session_id),
-        );
-        identity
-            .process_ids
-            .extend(process_ids.into_iter().flatten());
+        lineage.add_process(&ids);
+        if let Some(opener_id) = open
+            .opener_process_id
+            .get()
+            .filter(|id| ids.first() != Some(id))
+        {
+            lineage.add_process(&[*opener_id]);
+        }
+        (identity.process_ids).extend(process_ids.into_iter().flatten());
         identity.fork_parent_ids.extend(fork_parent_ids);
         identity.inherited_handles.extend(inherited_handles);
         identity.has_unknown_process |= process_ids.contains(&None);

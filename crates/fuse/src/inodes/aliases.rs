@@ -268,7 +268,7 @@ impl DirectoryNodes {
     }
 
     /// Lists `id` and its ancestors, without the root.
-    fn list_ancestors(&self, id: INodeNo) -> impl Iterator<Item = (INodeNo, &Location)> {
+    pub fn list_ancestors(&self, id: INodeNo) -> impl Iterator<Item = (INodeNo, &Location)> {
         let find_item = |id| Some((id, &self.nodes.get(&id)?.location));
         std::iter::successors(find_item(id), move |(_, location)| find_item(location.0))
             .take(self.nodes.len())

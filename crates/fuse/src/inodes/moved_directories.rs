@@ -6,6 +6,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use fuser::INodeNo;
@@ -31,6 +32,16 @@ pub struct MovedDirectories {
     pending_lookups: PendingRequests<Location>,
 }
 
+/// Returns `None` for an unknown caller. The thread must be waiting for a reply.
+async fn is_renaming(thread_id: u32) -> Option<bool> {
+    let caller = Caller::from_thread_id(thread_id)?;
+    let call = match caller.poll_system_call() {
+        Poll::Ready(call) => call,
+        Poll::Pending => caller.read_system_call(LOCK_TIMEOUT).await,
+    };
+    Some(call?.is_rename())
+}
+
 impl MovedDirectories {
     pub fn new(client: Client, calls: NodeCalls) -> Self {
         Self {
@@ -42,9 +53,43 @@ impl MovedDirectories {
         }
     }
 
-    /// Call it before a reply to `GETATTR`, which precedes each step from `node` to its parent.
-    pub async fn update_location(&self, node: INodeNo) {
+    /// Call it before a reply to `GETATTR`, which precedes each step from `node` to its parent, and the
+    /// kernel's check that neither directory of a rename is below the other's name.
+    pub async fn update_location(&self, thread_id: u32, node: INodeNo) {
         self.attach_node(node, false, LONG_LOCK_TIMEOUT).await;
+        let ancestors = self.list_unleased_ancestors(node);
+        if ancestors.is_empty() {
+            return;
+        }
+        // Other calls must not wait for the ancestors' shards.
+        let attach_ancestors = async {
+            if is_renaming(thread_id).await != Some(false) {
+                for ancestor in ancestors {
+                    self.attach_node(ancestor, false, LONG_LOCK_TIMEOUT).await;
+                }
+            }
+        };
+        let _ = tokio::time::timeout(CALL_TIMEOUT, Box::pin(attach_ancestors)).await;
+    }
+
+    /// Lists the ancestors of the dentry of `node` whose location no lease confirms, nearest first.
+    fn list_unleased_ancestors(&self, node: INodeNo) -> Vec<INodeNo> {
+        let entries =
+            {
+                let directories = self.nodes.directories.read();
+                let get_inode = |id| directories.get_inode(id);
+                Vec::from_iter((directories.list_ancestors(node).skip(1)).map(
+                    |(id, (parent, name))| (id, get_inode(id), get_inode(*parent), name.clone()),
+                ))
+            };
+        let leases = self.client.leases();
+        let unleased = entries.into_iter().filter_map(|(id, inode, parent, name)| {
+            let target = leases.find_target(parent, &name);
+            target
+                .is_none_or(|target| target.inode != inode)
+                .then_some(id)
+        });
+        unleased.collect()
     }
 
     /// Call it from the lookup of `old_location` that follows the invalidation of the dentry of `node`.
@@ -65,10 +110,7 @@ impl MovedDirectories {
         };
         let move_directory = async {
             // A rename holds the locks that the move needs.
-            if let Some(caller) = Caller::from_thread_id(thread_id)
-                && let Some(call) = caller.read_system_call(LOCK_TIMEOUT).await
-                && call.is_rename()
-            {
+            if is_renaming(thread_id).await == Some(true) {
                 return;
             }
             self.calls

@@ -185,7 +185,9 @@ impl Entries {
             && attributes.link_count > 0
             && last_lookup.is_none_or(|(_, inode)| inode != Some(attributes.inode))
         {
-            self.moved_directories.update_location(node).await;
+            self.moved_directories
+                .update_location(thread_id, node)
+                .await;
         }
         self.permissions
             .update_kernel(node, attributes.kind, CALL_TIMEOUT)

@@ -1,9 +1,9 @@
-# Possible violation: ^a rename with the empty `old` as its \w+ gave
 # Bug: K700
 """A relative rename succeeds after another mount has moved an ancestor of the working directory.
 
 The working directory is old/job/work. The second mount renames old/job to job, so `old` is no
-longer an ancestor. With --control, the first mount makes that rename itself.
+longer an ancestor. With --control, the first mount makes that rename itself. It is tested with a
+known and an unknown caller.
 """
 
 import os
@@ -11,12 +11,12 @@ import time
 
 from harness.calls import get_outcome
 from harness.cluster import log
+from harness.pid_namespace import start_isolated_mount
 from harness.scenario import IS_CONTROL, run_scenario
 
 
-def check_renames(cluster):
-    local, violations = cluster.mounts[0], []
-    mover = local if IS_CONTROL else cluster.mounts[1]
+def check_renames(local, mover):
+    violations = []
     for name in ("source", "target"):
         os.makedirs(f"{local}/{name}/old/job/work/result")
         os.chdir(f"{local}/{name}/old/job/work")
@@ -43,4 +43,12 @@ def get_directory(root):
         return repr(error)
 
 
-run_scenario(check_renames)
+def check_cluster(cluster):
+    violations = []
+    for name, mount in ("known", cluster.mounts[0]), ("unknown", start_isolated_mount(cluster)):
+        mover = mount if IS_CONTROL else cluster.mounts[1]
+        violations += check_renames(f"{mount}/{name}", f"{mover}/{name}")
+    return violations
+
+
+run_scenario(check_cluster)

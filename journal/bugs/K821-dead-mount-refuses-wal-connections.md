@@ -14,8 +14,18 @@ The dead mount's lock of byte 128 remains for 30 s, and counts as another mount'
 
 ## Fix
 
-None yet. Holding the non-blocking request for 30 s would delay every refusal beside a live mount by as much, because a mount cannot tell whether another one is alive. The refusal stays, since it replaces outdated rows by an error that ends by itself.
+SQLite makes 100 attempts, so the mount delays each refusal by a hundredth of the session timeout, after it has released its provisional lock. The attempts then last 40 s, and the connection succeeds when the dead mount's lock ends.
+
+| Option, not built | Why not |
+|---|---|
+| Hold the request for 30 s | A mount cannot tell whether another one is alive, so 100 attempts beside a live one would take 50 minutes |
+| The leader holds it while the holder's keep-alive is overdue | It needs a new message, and so would work only after `upgrade finalize` |
+| Probe the holder by a recall of the index's page | Each attempt would drop the busiest page of a running database |
+
+## Cost
+
+Beside a live mount's connection, `locking protocol` comes after about 42 s instead of 12 s.
 
 ## Tests
 
-The marked `locks/wal_database_opens_after_remount`.
+`locks/wal_database_opens_after_remount`.

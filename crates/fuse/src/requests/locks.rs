@@ -76,9 +76,9 @@ pub async fn set_lock(
         // The conflicting owner may be waiting for this one's range, as SQLite's writers do.
         None => try_lock(file, lock, lock.is_flock || !is_holder).await?,
     };
-    if let Some(request) = request {
+    if let Some(mut request) = request {
         if is_connection {
-            Box::pin(files.admit_wal_connection(open, lock)).await?;
+            request = Box::pin(files.admit_wal_connection(open, lock, request)).await?;
         }
         open.revalidate_cache().await?;
         // The size in the lock's reply may lack an append that was uncommitted at any time since the request.

@@ -1,4 +1,3 @@
-# Possible violation: ^OperationalError\('locking protocol'\) after
 # Bug: K821
 """A WAL database that only one host uses opens after that host's mount was killed and restarted.
 

@@ -284,7 +284,7 @@ impl File {
             return None;
         }
         let _lease = self.try_lease_write(position, data.len() as u64, None)?;
-        if self.buffer.may_be_sealed() || self.may_exceed_max_size(position, data.len() as u64) {
+        if self.buffer.may_be_sealed() || self.is_near_max_size(position) {
             return None;
         }
         let _charge = self.inode.try_take_credit(data.len() as u64)?;
@@ -489,7 +489,9 @@ impl File {
         position: WritePosition,
         length_bytes: u64,
     ) -> Result<WriteCharge<'_>> {
-        if self.may_exceed_max_size(position, length_bytes) {
+        if position == WritePosition::Append
+            && self.estimate_append_offset() + length_bytes > MAX_FILE_SIZE_BYTES
+        {
             // That commits the buffered appends.
             let attributes = Box::pin(self.inode.client.get_attributes(self.inode.id)).await?;
             self.check_write(WritePosition::At(attributes.size_bytes), length_bytes)?;

@@ -35,21 +35,24 @@ impl File {
         self.buffer.add_request(request, false)
     }
 
-    /// Whether an append would exceed the size limit, by the sizes that this mount knows. Call it under its lease.
-    pub(crate) fn may_exceed_max_size(&self, position: WritePosition, length_bytes: u64) -> bool {
-        position == WritePosition::Append && {
-            let cached_bytes = self.get_cached_attributes().size_bytes;
-            self.buffer.access_file(|file| {
-                let granted = file.leases.as_ref().and_then(|leases| leases.attributes);
-                let (end_offset, appended_bytes) = (file.get_pending()).map_or((0, 0), |pending| {
-                    (pending.end_offset, pending.appended_bytes)
-                });
-                let size_bytes = granted.map_or(0, |granted| granted.size_bytes);
-                let size_bytes = size_bytes.max(file.committed_size_bytes);
-                size_bytes.max(cached_bytes).max(end_offset) + appended_bytes + length_bytes
-                    > MAX_FILE_SIZE_BYTES
-            })
-        }
+    /// Returns the offset of the next append, by the sizes that this mount knows. Call it under its lease.
+    pub(crate) fn estimate_append_offset(&self) -> u64 {
+        let cached_bytes = self.get_cached_attributes().size_bytes;
+        self.buffer.access_file(|file| {
+            let granted = file.leases.as_ref().and_then(|leases| leases.attributes);
+            let (end_offset, appended_bytes) = (file.get_pending()).map_or((0, 0), |pending| {
+                (pending.end_offset, pending.appended_bytes)
+            });
+            let size_bytes = granted.map_or(0, |granted| granted.size_bytes);
+            let size_bytes = size_bytes.max(file.committed_size_bytes);
+            size_bytes.max(cached_bytes).max(end_offset) + appended_bytes
+        })
+    }
+
+    /// Whether a write needs a [`super::RecordLease`], because other mounts' appends could make it exceed the
+    /// size limit. No write buffers hold half of that limit. Call it under the write's lease.
+    pub fn is_near_max_size(&self, position: WritePosition) -> bool {
+        position == WritePosition::Append && self.estimate_append_offset() > MAX_FILE_SIZE_BYTES / 2
     }
 
     /// Waits until reads of `range` include every change that another mount has accepted, except for stores.

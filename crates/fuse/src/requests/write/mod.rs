@@ -485,9 +485,10 @@ impl FileWriter {
                 record = (selected_data.len() != data.len()).then_some(selected_data);
             }
             open.record_append_progress();
-            if appender.is_some()
+            let has_remainder = appender.is_some()
                 && open.whole_appends.has_unbuffered_remainder()
-                && (call.is_some() || request.may_have_successor())
+                && (call.is_some() || request.may_have_successor());
+            if (has_remainder || open.file.is_near_max_size(request.get_position()))
                 && !cache.open_record.extend_record(open.file.id())
             {
                 lease = None;

@@ -31,7 +31,7 @@ No request [marks the end of a call](../fuse-contract.md#two-limits-that-the-pro
 A mount that dies, or is cut off for 30 s, between the commits of two parts leaves the first part in the file, and its lease must end for others to proceed. If it returns, its remaining parts follow their appends.
 Dropping those instead was rejected: the mount cannot tell them from the whole records of a logger, which would lose acknowledged lines.
 
-A detached mount has no path by which to take the inode's lock. It releases the lease 200 ms after a recall.
+A detached mount takes the inode's lock through a [private mount](../private-mount.md). Without root or a known caller's descriptor, it releases the lease 200 ms after a recall.
 
 ## Cost
 

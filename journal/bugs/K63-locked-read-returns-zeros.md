@@ -28,8 +28,8 @@ The lookup that lowers the size waits for the fill's page. As the first lookup o
 
 ## Why it stays open
 
-A detached mount opens the reader's `/proc/PID/fd/N` with `O_PATH`, checks its identity, and lowers the size by a forced `statx`. All its other calls on a file take that way too.
-For an unknown reader, the kernel still ignores the size of the short fill if a write or another short fill overlaps it. That is a limit of FUSE: no notification lowers a size, and a descriptor of its own root would keep the mount from being unmounted.
+A detached mount of root uses a [private mount](../private-mount.md). Any other opens the reader's `/proc/PID/fd/N` with `O_PATH`, checks its identity, and lowers the size by a forced `statx`. All its other calls on a file take that way too.
+For an unknown reader, the kernel still ignores the size of the short fill if a write or another short fill overlaps it. That is a limit of FUSE: no notification lowers a size, a descriptor of its own root would keep the mount from being unmounted, and a clone of the mount needs root too.
 
 The timeouts remain if the holder of the inode's lock is unknown, or is not the latest truncation. The kernel takes page locks inside that lock, and a fill arrives with its page locked, so no order of the mount's steps avoids the cycle.
 At load averages above 100, a call took over 0.95 s in 3 of 12 runs of the scenario, against 3 of 3 before.

@@ -80,6 +80,7 @@ impl PreparedMount {
         let location = Arc::new(MountPoint::new(
             connection.device,
             connection.mount_point.clone().into(),
+            Some(device.try_clone()?),
         ));
         let kernel = Arc::new(Kernel {
             features: *filesystem

@@ -1,4 +1,4 @@
-"""Two mounts rename one name at once. One can inspect no caller and cannot reach its own files."""
+"""Two mounts rename one name at once. One can inspect no caller and has no mount point."""
 
 import multiprocessing
 import os

@@ -91,7 +91,7 @@ pub async fn wait_for_call(cache: &Arc<PageCache>) -> Option<HeldInodeLock> {
         }
         sleep(DETACHED_HOLD_DURATION).await;
         let mount_point = cache.kernel.loopback.mount_point.clone();
-        run_kernel_call(move || mount_point.find_path())
+        run_kernel_call(move || mount_point.open_root().map(drop))
             .await
             .ok()?;
     }

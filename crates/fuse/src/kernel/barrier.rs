@@ -61,8 +61,8 @@ impl RequestBarrier {
     /// Returns the latest sequence number.
     fn send_marker(&self) -> io::Result<u64> {
         let old_sequence = get_last_sequence(&self.sequences.lock());
-        let result = (self.mount_point.find_path())
-            .map(|path| rustix::fs::getxattr(path, MARKER_NAME, &mut [0_u8; 0]));
+        let result = (self.mount_point.open_root())
+            .map(|root| rustix::fs::getxattr(&root.path, MARKER_NAME, &mut [0_u8; 0]));
         let sequence = get_last_sequence(&self.sequences.lock());
         if sequence == old_sequence {
             tracing::error!(

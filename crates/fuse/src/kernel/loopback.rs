@@ -4,7 +4,8 @@
 //! no name of the file, and no lock that the caller of a request may hold. The kernel sends each
 //! request with its thread id in the mount's pid namespace, by which the mount recognizes its own.
 //!
-//! A detached mount has no path. It reaches a file through another process's descriptor in `/proc`.
+//! A detached mount has no path. Unless it may mount its connection again, it reaches a file through another
+//! process's descriptor in `/proc`.
 
 use std::hash::{BuildHasher, RandomState};
 use std::io;
@@ -215,8 +216,8 @@ impl Loopback {
         &self, call: Option<LoopbackCall>, relative_path: &Path,
         function: impl FnOnce(&Path) -> io::Result<T> + Send,
     ) -> io::Result<T> {
-        let path = self.mount_point.find_path()?.join(relative_path);
-        self.run_isolated_call(call, || function(&path))
+        let root = self.mount_point.open_root()?;
+        self.run_isolated_call(call, || function(&root.path.join(relative_path)))
     }
 
     /// Runs `function` on a thread without the process's descriptors. If the process is killed,

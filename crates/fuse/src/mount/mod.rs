@@ -5,5 +5,6 @@ pub(crate) mod capabilities;
 pub(crate) mod commit;
 pub(crate) mod connection;
 pub(crate) mod point;
+mod private_mount;
 pub(crate) mod root;
 pub(crate) mod services;

@@ -2,15 +2,26 @@
 
 use std::ffi::OsString;
 use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
+use crate::mount::private_mount::PrivateMount;
+
 pub struct MountPoint {
     pub device: (u32, u32),
     latest_path: Mutex<PathBuf>,
+    private_mount: Option<PrivateMount>,
+}
+
+/// A path that leads all threads of this process to the filesystem's root while it exists.
+pub struct RootPath {
+    pub path: PathBuf,
+    _descriptor: Option<Arc<OwnedFd>>,
 }
 
 /// Decodes a path of `mountinfo`, in which each backslash precedes three octal digits.
@@ -26,11 +37,27 @@ pub fn decode_path(field: &[u8]) -> Option<PathBuf> {
 }
 
 impl MountPoint {
-    pub fn new(device: (u32, u32), path: PathBuf) -> Self {
+    /// `connection` is a descriptor of the filesystem's `/dev/fuse`, for [`Self::open_root`].
+    pub fn new(device: (u32, u32), path: PathBuf, connection: Option<OwnedFd>) -> Self {
         Self {
             device,
             latest_path: path.into(),
+            private_mount: connection.map(PrivateMount::new),
         }
+    }
+
+    /// Blocks the calling thread. Fails if the filesystem has no mount point and cannot be mounted again.
+    pub fn open_root(&self) -> io::Result<RootPath> {
+        let (path, _descriptor) = match (self.find_path(), &self.private_mount) {
+            (Err(error), Some(mount)) => {
+                let root = mount.open_root().map_err(|_| error)?;
+                // Unlike `thread-self`, it also works for a thread that has closed its descriptors.
+                let path = format!("/proc/self/fd/{}/", root.as_raw_fd());
+                (path.into(), Some(root))
+            }
+            (path, _) => (path?, None),
+        };
+        Ok(RootPath { path, _descriptor })
     }
 
     /// Blocks the calling thread. Fails if no path of this mount namespace leads to the root.

@@ -14,7 +14,11 @@ use crate::mount::point::MountPoint;
 use crate::options::MountOptions;
 
 fn find_mount_point(connection: &ConnectionInfo) -> io::Result<PathBuf> {
-    let mount_point = MountPoint::new(connection.device, connection.mount_point.clone().into());
+    let mount_point = MountPoint::new(
+        connection.device,
+        connection.mount_point.clone().into(),
+        None,
+    );
     (mount_point.find_path()).map_err(|_| io::Error::other("the filesystem has no mount point"))
 }
 

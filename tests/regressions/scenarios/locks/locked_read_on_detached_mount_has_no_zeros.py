@@ -3,6 +3,7 @@
 
 from harness.libc import LIBC, MNT_DETACH
 from harness.scenario import run_scenario
+from harness.seccomp import disable_fsopen
 from harness.shortened_files import check_reads, open_readers
 
 
@@ -12,4 +13,5 @@ def check_cluster(cluster):
     return check_reads(cluster.mounts[0], readers)
 
 
+disable_fsopen()
 run_scenario(check_cluster, drive_size="64MiB", nodes=5)

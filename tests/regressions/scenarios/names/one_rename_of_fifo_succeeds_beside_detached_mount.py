@@ -1,4 +1,3 @@
-# Possible violation: races ended with \{\('ok', 'ok'\)\}$
 # Bug: K65
 """A lazily unmounted mount in its own pid namespace and another one both rename a FIFO."""
 

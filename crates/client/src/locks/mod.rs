@@ -232,9 +232,12 @@ impl OpenInode {
         if locks.is_empty() {
             return;
         }
-        let inodes = self.client.list_writable_inodes();
-        let commits = (inodes.iter()).map(|inode| inode.buffer.wait_for_dependent_commits(&locks));
-        join_all(commits).await;
+        let ids = self.client.state.pipeline.list_dependent_files(&locks);
+        let inodes = Vec::from_iter(
+            ids.into_iter()
+                .filter_map(|id| self.client.find_open_inode(id)),
+        );
+        join_all(inodes.iter().map(|inode| inode.buffer.wait_for_commits())).await;
     }
 
     /// The caller holds `request_order`.

@@ -38,23 +38,21 @@ impl FileBuffer {
             requirement
         })
     }
-
-    fn requires_any_lock(&self, locks: &[Arc<ExclusiveLock>]) -> bool {
-        self.access_file(|file| {
-            let mut sets = file.required_locks.values().map(|required| &required.locks);
-            sets.any(|set| locks.iter().any(|lock| set.has_lock(lock)))
-        })
-    }
-
-    /// Waits until the writes that depend on any of `locks` are committed or dropped.
-    pub(crate) async fn wait_for_dependent_commits(&self, locks: &[Arc<ExclusiveLock>]) {
-        if self.requires_any_lock(locks) {
-            self.wait_for_commits().await;
-        }
-    }
 }
 
 impl WritePipeline {
+    /// Lists the files with buffered writes that depend on any of `locks`.
+    pub(crate) fn list_dependent_files(&self, locks: &[Arc<ExclusiveLock>]) -> Vec<InodeId> {
+        let is_dependent = |file: &FileState| {
+            let mut sets = file.required_locks.values().map(|required| &required.locks);
+            sets.any(|set| locks.iter().any(|lock| set.has_lock(lock)))
+        };
+        let buffers = self.shards.buffers.lock();
+        Vec::from_iter(
+            (buffers.values()).flat_map(|(shard, _)| shard.list_dirty_files(is_dependent)),
+        )
+    }
+
     pub(crate) fn record_required_locks(&self) {
         let buffers = self.shards.buffers.lock();
         (buffers.values()).for_each(|(shard, _)| shard.record_required_locks());

@@ -157,6 +157,13 @@ impl ShardBuffer {
         self.state.lock().incomplete_inodes.clone()
     }
 
+    /// Lists the dirty files that `is_listed`.
+    pub(super) fn list_dirty_files(&self, is_listed: impl Fn(&FileState) -> bool) -> Vec<InodeId> {
+        let state = self.state.lock();
+        let inodes = state.dirty_inodes.iter().copied();
+        Vec::from_iter(inodes.filter(|inode| is_listed(&state.files[inode])))
+    }
+
     pub(super) fn record_required_locks(&self) {
         let state = &mut *self.state.lock();
         for inode in &state.dirty_inodes {

@@ -1,6 +1,8 @@
 """Placement of inodes on shards."""
 
+import itertools
 import os
+import re
 import time
 
 SHARD_SHIFT = 52
@@ -31,3 +33,15 @@ def fill_shard(directory):
         if get_shard(f"{directory}/fill_{index}") != shard:
             return
     raise RuntimeError(f"10000 symbolic links did not fill shard {shard}")
+
+
+def select_shard_quorum(cluster):
+    """Return three nodes whose loss stops only one shard other than the root's, and that shard."""
+    pattern = r"^(cluster map|shard \d+) +yes +([\d,]+)"
+    rows = re.findall(pattern, cluster.check_admin("metadata list"), re.M)
+    voters = {group: set(map(int, nodes.split(","))) for group, nodes in rows}
+    for nodes in itertools.combinations(cluster.nodes, 3):
+        groups = [group for group in voters if voters[group].issuperset(nodes)]
+        if len(groups) == 1 and groups[0] not in ("cluster map", "shard 0"):
+            return nodes, int(groups[0].split()[1])
+    raise RuntimeError(f"no three nodes stop exactly one shard of {voters}")

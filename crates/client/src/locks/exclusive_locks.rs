@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shinglefs_protocol::{Error, InodeId, Result, SessionId};
 use shinglefs_session::{DeadlineGuard, MAX_MUTATION_DELAY, Sessions};
 
@@ -12,11 +13,18 @@ use shinglefs_session::{DeadlineGuard, MAX_MUTATION_DELAY, Sessions};
 /// again for its execution.
 const VALIDITY_MARGIN: Duration = MAX_MUTATION_DELAY.saturating_mul(2);
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum LockSession {
+    Known(SessionId),
+    /// A predecessor has held the locks of this inode, whose shard has not yet said whether they are lost.
+    Inherited(InodeId),
+}
+
 /// The exclusive ranges that one owner has set through one handle.
 pub struct ExclusiveLock {
     sessions: Sessions,
     inode: InodeId,
-    pub(super) session: SessionId,
+    session: Mutex<LockSession>,
     /// It identifies the lock to a successor.
     pub(crate) file_id: u64,
     is_released: AtomicBool,
@@ -27,17 +35,25 @@ impl ExclusiveLock {
     pub(super) fn new(
         sessions: Sessions,
         inode: InodeId,
-        session: SessionId,
+        session: LockSession,
         file_id: u64,
     ) -> Arc<Self> {
         Arc::new(Self {
             _deadline_guard: sessions.require_deadlines(),
             sessions,
             inode,
-            session,
+            session: session.into(),
             file_id,
             is_released: AtomicBool::new(false),
         })
+    }
+
+    pub(super) fn get_session(&self) -> LockSession {
+        *self.session.lock()
+    }
+
+    pub(super) fn set_session(&self, session: LockSession) {
+        *self.session.lock() = session;
     }
 
     pub(super) fn record_release(&self) {
@@ -59,7 +75,9 @@ impl ExclusiveLock {
 
     /// Does the same also for a released lock.
     pub(super) fn poll_session(&self) -> Poll<Result<()>> {
-        let (shard, session) = (self.inode.shard(), self.session);
+        let (shard, LockSession::Known(session)) = (self.inode.shard(), self.get_session()) else {
+            return Poll::Pending;
+        };
         if (self.sessions).is_current_for(shard, session, VALIDITY_MARGIN) {
             Poll::Ready(Ok(()))
         } else if self.sessions.has_ended(shard, session) {

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use parking_lot::Mutex;
-use shinglefs_protocol::{Result, SessionId};
+use shinglefs_protocol::Result;
 
 use super::ExclusiveLock;
+use super::exclusive_locks::LockSession;
 
 #[derive(Default)]
 pub struct LockSet(Mutex<State>);
@@ -19,7 +20,7 @@ struct State {
     /// By handle and address. It may still have released locks.
     locks: BTreeMap<(u64, usize), Arc<ExclusiveLock>>,
     /// One of `locks` for each of their sessions.
-    session_locks: BTreeMap<SessionId, Arc<ExclusiveLock>>,
+    session_locks: BTreeMap<LockSession, Arc<ExclusiveLock>>,
     /// The length of `locks` after the last removal of all released ones.
     retained_count: usize,
 }
@@ -33,7 +34,9 @@ impl State {
         self.locks.retain(|_, lock| !lock.is_released());
         self.retained_count = self.locks.len();
         let locks = self.locks.values();
-        self.session_locks = locks.map(|lock| (lock.session, lock.clone())).collect();
+        self.session_locks = locks
+            .map(|lock| (lock.get_session(), lock.clone()))
+            .collect();
     }
 }
 
@@ -44,7 +47,7 @@ impl LockSet {
             state.remove_released_locks();
         }
         state.locks.insert(get_key(lock), lock.clone());
-        state.session_locks.insert(lock.session, lock.clone());
+        state.session_locks.insert(lock.get_session(), lock.clone());
     }
 
     pub fn has_lock(&self, lock: &Arc<ExclusiveLock>) -> bool {

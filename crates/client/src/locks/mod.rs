@@ -35,6 +35,7 @@ pub use exclusive_locks::ExclusiveLock;
 pub use lock_set::LockSet;
 pub use requests::LockRequest;
 
+use crate::locks::exclusive_locks::LockSession;
 use crate::locks::state::{HeldLocks, Holder, OwnerKey};
 use crate::open_inodes::OpenInode;
 use crate::{Client, File, LockRequirement};
@@ -195,6 +196,7 @@ impl OpenInode {
 
     /// Changes the inode. While a lock is held, only the session that holds it can do so.
     pub(crate) async fn mutate_data<M: Mutation>(&self, mutation: M) -> Result<M::Response> {
+        self.wait_for_adoption().await;
         let (sessions, session) = (&self.client.state.sessions, self.locks.held.lock().session);
         match session {
             Some(session) => sessions.mutate_in(session, mutation).await,
@@ -205,6 +207,7 @@ impl OpenInode {
     /// If a lock on this inode has been lost, drops its buffered writes and fails with
     /// `SessionExpired`.
     pub(crate) async fn confirm_locks(&self) -> Result<()> {
+        self.wait_for_adoption().await;
         let Some(session) = self.find_unconfirmed_session() else {
             return Ok(());
         };
@@ -274,7 +277,12 @@ impl OpenInode {
                     let mut held = self.locks.held.lock();
                     held.apply_lock(&lock, file_id, session);
                     held.update_exclusive_locks(&lock, file_id, || {
-                        ExclusiveLock::new(sessions.clone(), self.id, session, file_id)
+                        ExclusiveLock::new(
+                            sessions.clone(),
+                            self.id,
+                            LockSession::Known(session),
+                            file_id,
+                        )
                     });
                     self.buffer.require_session(held.session);
                     return Ok(());

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::file::{FileLock, LockMode, SetLock};
 use shinglefs_protocol::{InodeId, SessionId, ShardId};
 use shinglefs_session::SessionReplacement;
+use tokio_util::sync::CancellationToken;
 
+use super::exclusive_locks::LockSession;
 use super::state::HeldLocks;
 use super::{ExclusiveLock, create_range_request};
 use crate::Client;
@@ -89,22 +91,39 @@ impl OpenInode {
         );
     }
 
-    fn restore_locks(&self, session: SessionId, locks: &[(FileLock, u64)]) {
+    /// Without an `adoption` that is still to end, `session` is final: it holds `locks`, or has lost them.
+    fn restore_locks(
+        &self,
+        session: SessionId,
+        locks: &[(FileLock, u64)],
+        adoption: Option<CancellationToken>,
+    ) {
+        let lock_session = match adoption {
+            Some(_) => LockSession::Inherited(self.id),
+            None => LockSession::Known(session),
+        };
         let mut held = self.locks.held.lock();
         for (lock, file_id) in locks {
             held.apply_lock(lock, *file_id, session);
             held.update_exclusive_locks(lock, *file_id, || {
-                ExclusiveLock::new(
-                    self.client.state.sessions.clone(),
-                    self.id,
-                    session,
-                    *file_id,
-                )
+                let sessions = self.client.state.sessions.clone();
+                ExclusiveLock::new(sessions, self.id, lock_session, *file_id)
             });
         }
         self.buffer.require_session(held.session);
+        (held.exclusive_locks.values()).for_each(|lock| lock.set_session(lock_session));
+        let finished_adoption = std::mem::replace(&mut held.adoption, adoption);
         drop(held);
         self.record_locks(None);
+        finished_adoption.inspect(CancellationToken::cancel);
+    }
+
+    /// Waits until it is known whether the inherited locks of this inode are lost.
+    pub(super) async fn wait_for_adoption(&self) {
+        let adoption = self.locks.held.lock().adoption.clone();
+        if let Some(adoption) = adoption {
+            Box::pin(adoption.cancelled()).await;
+        }
     }
 }
 
@@ -140,10 +159,6 @@ impl InheritedLocks {
         self.records.is_empty()
     }
 
-    pub fn has_locks_on(&self, shard: ShardId) -> bool {
-        self.records.keys().any(|inode| inode.shard() == shard)
-    }
-
     /// Lists the handles through which exclusive locks have been set.
     pub fn list_exclusive_file_ids(&self) -> BTreeSet<u64> {
         let locks = self.records.values().flat_map(|record| &record.locks);
@@ -153,7 +168,8 @@ impl InheritedLocks {
     }
 
     /// Gives the open inodes of `shard` their locks, or the ended session of lost ones, and releases all others.
-    /// Lock requests on `open_inodes` wait for that, because it could release what they have taken.
+    /// Until then, the recorded locks are unconfirmed. Lock requests on `open_inodes` wait too, because it could
+    /// release what they have taken.
     pub fn adopt_locks(
         &self,
         client: Client,
@@ -175,8 +191,10 @@ impl InheritedLocks {
             // The release of the other handles was in progress.
             let mut open_locks = record.locks.clone();
             open_locks.retain(|(_, file_id)| self.open_file_ids.contains(file_id));
-            let inode = client.find_open_inode(record.inode);
-            records.extend(inode.map(|inode| (record.inode, (inode, record.clone(), open_locks))));
+            if let Some(inode) = client.find_open_inode(record.inode) {
+                inode.restore_locks(record.session, &open_locks, Some(CancellationToken::new()));
+                records.insert(record.inode, (inode, record.clone(), open_locks));
+            }
         }
         async move {
             let (_order_guards, replaced) = (order_guards, replacement.await);
@@ -190,12 +208,12 @@ impl InheritedLocks {
                 let corrections = list_corrections(actual, &record.locks)
                     .and_then(|_| list_corrections(actual, &open_locks));
                 if let Some(corrections) = corrections {
-                    inode.restore_locks(replaced.session, &open_locks);
+                    inode.restore_locks(replaced.session, &open_locks, None);
                     actual_locks.remove(&id);
                     requests.extend(corrections.into_iter().map(|lock| (id, lock)));
                 } else {
                     tracing::error!(inode = %id, "the previous worker has lost its locks");
-                    inode.restore_locks(record.session, &record.locks);
+                    inode.restore_locks(record.session, &record.locks, None);
                 }
             }
             for (inode, locks) in actual_locks {

@@ -27,6 +27,8 @@ pub(super) struct HeldLocks {
     /// By owner and handle.
     pub(super) exclusive_locks: BTreeMap<(OwnerKey, u64), Arc<ExclusiveLock>>,
     pub(super) record: Record,
+    /// While `session` is a predecessor's and may still hold the ranges. It is cancelled once that is known.
+    pub(super) adoption: Option<CancellationToken>,
 }
 
 #[derive(Default)]

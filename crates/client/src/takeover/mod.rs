@@ -8,9 +8,11 @@ pub(crate) mod records;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use shinglefs_protocol::segment::Lifetime;
 use shinglefs_protocol::{Error, FileError, InodeId, ShardId};
 use shinglefs_session::MAX_MUTATION_DELAY;
@@ -24,6 +26,8 @@ use crate::{Client, File};
 use records::{InheritedRecords, RecordStore};
 
 const MAX_CONCURRENT_OPEN_COUNT: usize = 256;
+/// No call on any shard is answered during a takeover.
+const SHARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl File {
     /// Returns the latest data version that only this process's commits separate from `data_version`.
@@ -79,7 +83,7 @@ impl Client {
     /// Replaces the sessions of the mounts `predecessor_ids`, and returns the files of `descriptions`. The
     /// writes that `records` shows as uncommitted count as dropped.
     ///
-    /// It must be the first use of this client, and waits without a timeout only for the shards with locks.
+    /// It must be the first use of this client, and continues without the shards that do not answer.
     /// Also returns a handle of each of `directories`, and the shards whose files have current attributes.
     pub async fn take_over(
         &self,
@@ -121,20 +125,22 @@ impl Client {
             .filter(|(shard, _)| !locks.is_empty() || shards.contains(shard))
             .map(|(_, replacement)| replacement.clone());
         let _ = timeout(MAX_MUTATION_DELAY, join_all(awaited_replacements)).await;
-        // Only the reply of its shard shows whether a lock is still held.
-        let is_awaited = |shard| replacements[&shard].peek().is_some() || locks.has_locks_on(shard);
+        let has_replied = |shard: &ShardId| replacements[shard].peek().is_some();
         let awaited_shards =
-            BTreeSet::from_iter(shards.into_iter().filter(|shard| is_awaited(*shard)));
-        let is_deferred = |inode: InodeId| !awaited_shards.contains(&inode.shard());
-
-        let open_inode = |inode| async move {
-            match is_deferred(inode) {
-                true => (inode, None),
-                false => (inode, sessions.open_file(inode).await.ok()),
+            &Mutex::new(BTreeSet::from_iter(shards.into_iter().filter(has_replied)));
+        let open_inode = |inode: InodeId| async move {
+            if awaited_shards.lock().contains(&inode.shard()) {
+                match timeout(SHARD_TIMEOUT, sessions.open_file(inode)).await {
+                    Ok(result) => return (inode, result.ok()),
+                    Err(_) => awaited_shards.lock().remove(&inode.shard()),
+                };
             }
+            (inode, None)
         };
         let pages = stream::iter(files).map(open_inode);
         let pages: Vec<_> = pages.buffered(MAX_CONCURRENT_OPEN_COUNT).collect().await;
+        let awaited_shards = awaited_shards.lock().clone();
+        let is_deferred = |inode: InodeId| !awaited_shards.contains(&inode.shard());
         let (mut files, pipeline) = (BTreeMap::new(), &self.state.pipeline);
         for (inode, page) in pages {
             let descriptions = inode_descriptions.remove(&inode).unwrap_or_default();
@@ -175,15 +181,9 @@ impl Client {
 
         let adoptions = replacements.into_iter().filter_map(|(shard, replacement)| {
             let adoption = locks.adopt_locks(self.clone(), shard, replacement, &inodes);
-            match awaited_shards.contains(&shard) {
-                true => Some(adoption),
-                false => {
-                    tokio::spawn(adoption);
-                    None
-                }
-            }
+            Some(tokio::spawn(adoption)).filter(|_| awaited_shards.contains(&shard))
         });
-        join_all(Vec::from_iter(adoptions)).await;
+        let _ = timeout(SHARD_TIMEOUT, join_all(Vec::from_iter(adoptions))).await;
         let take_file = |description: &FileDescription| files.remove(&description.id);
         let files = descriptions.iter().map(take_file).collect::<Option<_>>();
         let files = files.ok_or_else(|| io::Error::other("two records have one handle"))?;

@@ -113,7 +113,7 @@ pub fn find_opened_handle(services: &Services, request_id: RequestId) -> Option<
         .find_map(|(handle, open)| is_match(open).then_some(FileHandle(*handle)))
 }
 
-/// Call it before the first request is read. It waits for the shards of the locked files.
+/// Call it before the first request is read.
 pub async fn take_over(
     services: &Arc<Services>, queue: QueueSettings, mut inheritance: Inheritance,
 ) -> io::Result<()> {

@@ -6,36 +6,22 @@ the worker is then killed. Once the shard returns, the descriptors continue, and
 as lost until another mount rewrites it. The control keeps all nodes running.
 """
 
-import itertools
 import mmap
 import os
-import re
 
 from harness.calls import Call, get_outcome, wait_until
 from harness.cluster import log
 from harness.files import read_file, write_file
 from harness.scenario import IS_CONTROL, run_scenario
-from harness.shards import create_shard_directories
+from harness.shards import create_shard_directories, select_shard_quorum
 
 SHARD_COUNT, TIMEOUT_SECONDS, SIZE_BYTES = 4, 30, 10_000
-
-
-def select_nodes(cluster):
-    """Return three nodes whose loss stops only one shard other than the root's, and that shard."""
-    pattern = r"^(cluster map|shard \d+) +yes +([\d,]+)"
-    rows = re.findall(pattern, cluster.check_admin("metadata list"), re.M)
-    voters = {group: set(map(int, nodes.split(","))) for group, nodes in rows}
-    for nodes in itertools.combinations(cluster.nodes, 3):
-        groups = [group for group in voters if voters[group].issuperset(nodes)]
-        if len(groups) == 1 and groups[0] not in ("cluster map", "shard 0"):
-            return nodes, int(groups[0].split()[1])
-    raise RuntimeError(f"no three nodes stop exactly one shard of {voters}")
 
 
 def check_cluster(cluster) -> str | None:
     mount, other_mount = cluster.mounts
     names = create_shard_directories(mount, SHARD_COUNT)
-    nodes, shard = select_nodes(cluster)
+    nodes, shard = select_shard_quorum(cluster)
     directory, other_directory = (f"{root}/{names[shard]}" for root in (mount, other_mount))
     mapped, writer = (os.open(f"{directory}/{name}", os.O_CREAT | os.O_RDWR) for name in "ab")
     reader = os.open(f"{directory}/a", os.O_RDONLY)

@@ -11,12 +11,12 @@ Each proof in [bugs/](bugs/) was checked against that rule. The named functions 
 |---|---|---|---|
 | [K1](bugs/K1-rwf-append-overwrites.md) | Limit, for an append over zeros or after its own truncation | `fuse_write_flags` adds only the flags for synchronous writes, so an unknown `RWF_APPEND` is a `pwrite` at the kernel's size | Other such writes get `EINTR`. These two are how ranks write and rewrite one file |
 | K1 | Fixed, for an append that is still buffered or being checked | Another mount's append recalls its lease, which lasts from `check_range` to the write | |
-| [K4](bugs/K4-append-is-split.md) | Fixed. The proposal was wrong. A limit on a detached mount | No request ends a call, but the inode's lock spans it, and a mount with a path to its file can wait for that lock | Any append of 256 bytes can be a part |
+| [K4](bugs/K4-append-is-split.md) | Fixed. The proposal was wrong. A limit on a detached mount without a [private mount](private-mount.md) | No request ends a call, but the inode's lock spans it, and a mount with a path to its file can wait for that lock | Any append of 256 bytes can be a part |
 | [K6](bugs/K6-stale-parent-directory.md) | Limit | `getcwd` calls `prepend_path` under the RCU lock, and no operation of the filesystem | No request |
 | [K42](bugs/K42-read-after-dropped-writes.md) | Limit | `fuse_getattr` passes no file. The answer is the committed size, and the writer's `write`, `fsync` and `close` fail | It would fail every reader's `fstat`, and the permission check of each new `open` |
 | [K43](bugs/K43-failed-asynchronous-write-truncates.md) | Limit | `fuse_do_truncate` sets `ATTR_SIZE` and `ATTR_FILE`. `ftruncate` adds the times, but `update_mtime` drops them, so both requests are equal | Handles that are known to be direct get `ESTALE`. On the others, it would fail `ftruncate(0)` of a new file that another host has written (K13) |
 | [K51](bugs/K51-permission-checks-use-old-attributes.md) | Limit, and a clean error | `fuse_do_setattr` calls `setattr_prepare` before its request | It is one, and changes nothing |
-| [K63](bugs/K63-locked-read-returns-zeros.md) | Fixed for known readers; a limit for unknown ones on a detached mount | No notification lowers a size, and only a known caller's `/proc/PID/fd` reaches the file | A detached mount cannot read the kernel's size. So `EIO` would also hit a plain `open` and `read` after a rewrite, as in a container whose host has unmounted |
+| [K63](bugs/K63-locked-read-returns-zeros.md) | Fixed for known readers; a limit for unknown ones on a detached mount without a private mount | No notification lowers a size, and only a known caller's `/proc/PID/fd` reaches the file | A detached mount cannot read the kernel's size. So `EIO` would also hit a plain `open` and `read` after a rewrite, as in a container whose host has unmounted |
 | K63 | A stall, for the truncations | No byte is wrong | |
 | [K65](bugs/K65-two-mounts-win-one-rename.md) | Limit | `vfs_rename` returns 0 for one inode, after two lookups that equal those of an `open`. A FIFO is opened without a request | `ESTALE` for that lookup would fail the `open` of a moved FIFO |
 | [K73](bugs/K73-false-estale.md) | Limit, and a clean error | `do_open` clears `acc_mode` after a `CREATE`, whose request has at most one supplementary group | It is one, and changes nothing |

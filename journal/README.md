@@ -112,6 +112,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [A mount that watches no other process](fuse-contract.md)
 - [What FUSE does not tell a mount](fuse-gaps.md)
 - [Which wrong answers are limits of FUSE](fuse-limits.md)
+- [A detached mount reaches its files through a private mount](private-mount.md)
 - [The size of a growing file in the page cache](growing-files.md)
 - [The kernel's zeros in the last page](last-page.md)
 - [Stores to mappings beside other calls](mapped-files.md)

@@ -26,4 +26,4 @@ The private mount keeps the superblock for up to 200 ms after its last use, so a
 
 ## What remains
 
-It needs `CAP_SYS_ADMIN` and Linux 5.15. Other mounts keep the way through `/proc`, and its limits. The scenarios of that way disable `fsopen` with a seccomp filter.
+It needs `CAP_SYS_ADMIN` and Linux 5.15. Other mounts keep the way through `/proc`, and its limits. The scenarios of that way disable `fsopen` with a seccomp filter, and the three whose names end in `without_private_mount` are marked.

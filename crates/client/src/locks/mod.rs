@@ -42,8 +42,8 @@ use crate::{Client, File, LockRequirement};
 
 /// How long a cancelled request still tries to take a lock that is free.
 const CANCELLED_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// An outage delays a `close` without writes for this long.
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The shard ends an announced close by itself, so an outage delays its withdrawal only for this long.
+const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Releases nothing, because no caller has this owner. Its reply shows that a session is alive.
 const PROBE_LOCK: FileLock = create_full_unlock((true, u64::MAX));
@@ -418,7 +418,8 @@ impl File {
         !held.list_handle_unlocks(self.id).is_empty()
     }
 
-    /// Tells the shard whether this handle's locks may be about to end. A failure only loses that hint.
+    /// Tells the shard whether this handle's locks may be about to end. If so, it waits for the shard's
+    /// leader, because the locks must appear free once `close` has returned.
     pub async fn announce_close(&self, is_closing: bool) {
         let (client, inode) = (&self.inode.client, self.inode.id);
         let create_request = |session| AnnounceClose {
@@ -428,7 +429,10 @@ impl File {
             is_closing,
         };
         let call = client.call_in_session(inode.shard(), create_request);
-        let _ = timeout(ANNOUNCEMENT_TIMEOUT, call).await;
+        match is_closing {
+            true => drop(call.await),
+            false => drop(timeout(WITHDRAWAL_TIMEOUT, call).await),
+        }
     }
 
     /// Until `completion` is cancelled, `owner` takes no `fcntl` lock on the inode. So a `close` that outlives

@@ -220,6 +220,7 @@ impl LockService {
 
     pub async fn announce_close(self: Arc<Self>, request: AnnounceClose) -> Result<()> {
         self.announced_closes.record_announcement(request);
-        Ok(())
+        // A deposed leader must send the caller to its successor.
+        self.context.confirm_leadership().await
     }
 }

@@ -35,6 +35,9 @@ impl EndReaders {
 
 /// Waits until `thread` has slept or run. Returns whether its read from `request_time` has also ended.
 async fn wait_for_progress(thread: Caller, request_time: Instant) -> bool {
+    if thread.is_idle() {
+        return true;
+    }
     let (mut first_sample, mut base_duration) = (None, None);
     loop {
         let Some(status) = thread.read_status() else {
@@ -62,10 +65,20 @@ async fn wait_for_progress(thread: Caller, request_time: Instant) -> bool {
 }
 
 impl PageCache {
-    /// Waits for all but the `calling_thread`. A starved one delays that by at most [`REPLY_TIMEOUT`].
+    /// Waits for all but the `calling_thread`, if `size_bytes` would turn any padding into data. Concurrent calls
+    /// share one scan, which a starved thread delays by at most [`REPLY_TIMEOUT`].
     pub(super) async fn wait_for_end_readers(
-        &self, readers: EndReaders, calling_thread: Option<Caller>,
+        &self, size_bytes: u64, calling_thread: Option<Caller>,
     ) {
+        let call_time = Instant::now();
+        let mut last_scan_time = self.size_changes.reader_scan_time.lock().await;
+        if last_scan_time.is_some_and(|time| time > call_time) {
+            return;
+        }
+        let scan_time = Instant::now();
+        let Some(readers) = self.state.lock().find_end_readers(size_bytes).cloned() else {
+            return;
+        };
         let waits = readers.0.into_iter().map(|(thread, time)| async move {
             if Some(thread) != calling_thread
                 && timeout(REPLY_TIMEOUT, wait_for_progress(thread, time)).await != Ok(false)
@@ -76,5 +89,6 @@ impl PageCache {
             }
         });
         join_all(waits).await;
+        *last_scan_time = Some(scan_time);
     }
 }

@@ -72,6 +72,8 @@ pub struct SizeChanges {
     pub zeroings: PendingZeroings,
     /// Held from the query of a lowering's target until the kernel has that size.
     lowering_lock: tokio::sync::Mutex<()>,
+    /// The start of the latest complete scan of the end readers. It is held during a scan.
+    pub(super) reader_scan_time: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Default for SizeChanges {
@@ -88,6 +90,7 @@ impl Default for SizeChanges {
             waiting_fills: TaskTracker::new(),
             zeroings: PendingZeroings::default(),
             lowering_lock: Default::default(),
+            reader_scan_time: Default::default(),
         }
     }
 }
@@ -466,9 +469,8 @@ impl PageCache {
                 .padding_time
                 .take_if(|time| Some(*time) == padding_time);
         }
-        let readers = self.state.lock().find_end_readers(size_bytes);
-        if let Some(readers) = readers {
-            Box::pin(self.wait_for_end_readers(readers, thread)).await;
+        if self.state.lock().find_end_readers(size_bytes).is_some() {
+            Box::pin(self.wait_for_end_readers(size_bytes, thread)).await;
         }
     }
 

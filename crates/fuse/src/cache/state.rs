@@ -342,11 +342,9 @@ impl CacheState {
     }
 
     /// Returns those threads, if `size_bytes` would turn any padding into data.
-    pub(super) fn find_end_readers(&self, size_bytes: u64) -> Option<EndReaders> {
+    pub(super) fn find_end_readers(&self, size_bytes: u64) -> Option<&EndReaders> {
         let readers = self.end_readers.as_deref();
-        readers
-            .filter(|_| size_bytes > self.padding_offset)
-            .cloned()
+        readers.filter(|_| size_bytes > self.padding_offset)
     }
 
     /// Records that the kernel may set its size to `size_bytes`.

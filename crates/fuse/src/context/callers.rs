@@ -20,7 +20,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
 use crate::context::host::IS_PROC_USABLE;
-use crate::context::own_threads::{PAGE_WAIT_WORDS, is_waiting_in};
+use crate::context::own_threads::{IDLE_WAIT_WORDS, PAGE_WAIT_WORDS, is_waiting_in};
 
 /// A request can arrive before its thread has gone to sleep.
 const MAX_YIELD_COUNT: usize = 16;
@@ -107,6 +107,11 @@ impl Caller {
     /// Whether the thread sleeps until a page is unlocked or written back.
     pub fn is_waiting_for_page(self) -> bool {
         is_waiting_in(self.thread_id, PAGE_WAIT_WORDS)
+    }
+
+    /// Whether the thread sleeps for a timer or an event, and so is in no call on a regular file.
+    pub fn is_idle(self) -> bool {
+        is_waiting_in(self.thread_id, IDLE_WAIT_WORDS)
     }
 
     /// Unlike most files of a thread, this one needs no lock that `execve` holds.

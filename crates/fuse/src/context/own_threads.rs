@@ -5,10 +5,22 @@
 use std::fs;
 
 pub(super) const PAGE_WAIT_WORDS: [&str; 2] = ["folio", "page"];
+/// The waits of a thread between its file operations. No read of a regular file sleeps there.
+pub(super) const IDLE_WAIT_WORDS: [&str; 9] = [
+    "nanosleep",
+    "futex",
+    "poll_schedule",
+    "do_select",
+    "do_sys_poll",
+    "ep_poll",
+    "do_epoll",
+    "pipe_read",
+    "sigtimedwait",
+];
 const LOCK_WAIT_WORDS: [&str; 2] = ["rwsem", "removexattr"];
 
 /// Whether the name of the kernel's function in which the thread `/proc/{proc_id}` sleeps has one of `words`.
-pub(super) fn is_waiting_in(proc_id: u32, words: [&str; 2]) -> bool {
+pub(super) fn is_waiting_in<const N: usize>(proc_id: u32, words: [&str; N]) -> bool {
     let function = fs::read_to_string(format!("/proc/{proc_id}/wchan"));
     function.is_ok_and(|name| words.iter().any(|word| name.contains(word)))
 }

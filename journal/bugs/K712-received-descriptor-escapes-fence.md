@@ -20,10 +20,18 @@ While a lock is unconfirmed or lost, each write-back scans that lock's processes
 
 None while all locks are valid. Otherwise a write-back waits for one scan of up to 2 s for each such lock.
 
-Two cases of such a descriptor remain, both only read from the code: stores that were written back while the lock was valid and are still uncommitted at its loss, and a write-back that follows the holder's last `close` and `munmap` of the file.
+## Stores from before the doubt
+
+A cut-off mount takes its lock for valid for 20 s. A store that was written back in that time committed after the lock's loss, and its `msync` succeeded. So while a lock is unconfirmed, the mount also makes that scan every 2 s for each file with buffered stores. The shard keeps the lock for 10 s more.
+
+## What remains
+
+These cases are only read from the code. On a mount that was paused past the loss, that scan races with the commit. A holder that has closed and unmapped the file before the scan leaves no trace in `/proc`, and no request has named it: a write-back has no caller.
+
+Scanning at each write-back under a valid lock would close the first case, but adds a cycle. Where `munmap` holds the address space's lock during its write-back, two holders that unmap at once would each wait for the other's `maps`.
 
 ## Tests
 
-`locks/lost_lock_fences_stores_through_received_descriptor`.
+`locks/lost_lock_fences_stores_through_received_descriptor` and `locks/lost_lock_drops_earlier_store_through_received_descriptor`.
 
 An independent test showed that one descendant which exited during its scan made every mapped file count, so an unrelated process lost stores with `EIO`. Repeating the scan fixed that, but not the same loss beside a process that the mount may not trace. A failed scan now contributes no file, as in 7321e86e (`locks/lost_lock_drops_no_unrelated_store`).

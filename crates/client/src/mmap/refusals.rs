@@ -10,6 +10,11 @@ use crate::write::{FileBuffer, MmapWriteOwner};
 use crate::{File, PAGE_BYTES};
 
 impl File {
+    /// Whether any store that the kernel has written back is uncommitted.
+    pub fn has_buffered_stores(&self) -> bool {
+        self.inode.buffer.has_stores()
+    }
+
     /// Commits the stores that the kernel has written back, if any are uncommitted.
     pub async fn flush_stores(&self) -> Result<()> {
         match self.inode.buffer.has_stores() {

@@ -10,10 +10,11 @@ mod writer_locks;
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
+use fuser::FileHandle;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,7 @@ use crate::context::processes::{
 };
 use crate::convert::RequestResult;
 use crate::expiring_map::ExpiringMap;
+use crate::mount::services::Services;
 use crate::requests::files::FileHandles;
 use crate::requests::open_file::OpenFile;
 use writer_locks::WriterLocks;
@@ -41,6 +43,8 @@ use writer_locks::WriterLocks;
 const CONFIRMATION_TTL: Duration = Duration::from_millis(2);
 /// The kernel reports the last close of a file only after `close` has returned.
 const RELEASE_GRACE_PERIOD: Duration = Duration::from_millis(50);
+/// A lock of a cut-off mount is unconfirmed for five times as long before it ends.
+const STORE_SCAN_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_MAPPER_COUNT: usize = 64;
 
 /// Mappable handles, each with its inode.
@@ -184,6 +188,15 @@ fn can_change_pages(open: &OpenFile) -> bool {
 fn compute_open_time(open: &OpenFile) -> Duration {
     let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
     now.saturating_sub(open.open_time.elapsed())
+}
+
+/// Runs until the mount has ended.
+pub async fn fence_stores_periodically(services: Weak<Services>) {
+    while let Some(services) = services.upgrade() {
+        (services.lock_holders.fence_buffered_stores(&services.files)).await;
+        drop(services);
+        sleep(STORE_SCAN_INTERVAL).await;
+    }
 }
 
 impl LockHolders {
@@ -456,6 +469,21 @@ impl LockHolders {
             sets.extend(Box::pin(self.scan_unconfirmed_holders(inode, files)).await);
         }
         Vec::from_iter(sets.into_iter().map(|set| open.file.require_locks(set)))
+    }
+
+    /// Ties the stores that were written back under valid locks to those that are now unconfirmed.
+    async fn fence_buffered_stores(&self, files: &FileHandles) {
+        if self.are_all_locks_valid() {
+            return;
+        }
+        let handles = Vec::from_iter(files.storing_handles.read().iter().copied());
+        for open in (handles.into_iter()).filter_map(|handle| files.find_file(FileHandle(handle))) {
+            if open.file.has_buffered_stores() {
+                for set in self.scan_unconfirmed_holders(open.cache.inode, files).await {
+                    open.file.require_locks(set);
+                }
+            }
+        }
     }
 
     /// Lists the sets of the unconfirmed locks whose holders can now change the pages of `inode`. No request

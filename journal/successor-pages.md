@@ -24,6 +24,7 @@ Once an invalidation waits for a page, the successor reads requests without exec
 - A write-back is acknowledged and counts as dropped, as it would have without a base. Its range is first added to the *predecessor's* records, which the next worker reads if this one is killed.
   An error reply was rejected: the kernel would fail the next `close` by itself, without the `FLUSH` that releases locks.
 - A fill or a cached write names its locked pages, and the invalidation is split there.
+- A truncation suspends its file's write-backs until its reply. If that file's invalidation stays blocked, the truncation fails with `EIO`, as one in progress at the crash does anyway.
 - A `FORGET` is applied.
 - All other requests are resent at the end. Those that had no resend flag are remembered, so they do not fail as changes with an unknown outcome.
 
@@ -31,13 +32,13 @@ After a drain no page has a store, so an upgrade never reads the queue.
 
 ## Cost
 
-A dirty page whose bytes equal the committed ones now counts as dropped too. A takeover with a locked page waits 20 ms more.
+A dirty page whose bytes equal the committed ones now counts as dropped too. A takeover with a locked page waits 20 ms more. A truncation of a file with a dirty page can fail although it began after the crash.
 
 ## What remains
 
 These pages are still dropped only after the first requests:
 
-- Those behind a dirty page of a file whose truncation is in progress, or behind a readahead that the kernel has not queued yet.
+- Those behind a readahead that the kernel has not queued yet. No request names its range.
 - Those that are left after 10 s. The predecessor's locks must not expire meanwhile.
 - Those behind any busy page before Linux 6.9, which has no resend.
 

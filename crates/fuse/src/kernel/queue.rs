@@ -10,10 +10,12 @@ use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
 const FUSE_FORGET: u32 = 2;
+const FUSE_SETATTR: u32 = 4;
 const FUSE_READ: u32 = 15;
 const FUSE_WRITE: u32 = 16;
 const FUSE_INTERRUPT: u32 = 36;
 const FUSE_BATCH_FORGET: u32 = 42;
+const FATTR_SIZE: u32 = 1 << 3;
 /// Of `fuse_in_header`.
 const HEADER_WORD_COUNT: usize = 5;
 /// The kernel fails a request that exceeds the buffer. Only a write's data can be larger than this.
@@ -31,6 +33,8 @@ pub enum RequestKind {
     WriteBack(Range<u64>),
     /// The kernel may keep the pages of this range locked until the reply.
     PageLock(Range<u64>),
+    /// The kernel writes back no page of the file until the reply.
+    Truncation,
     Other,
 }
 
@@ -96,6 +100,9 @@ impl<'a> QueueReader<'a> {
                         entries.collect::<io::Result<_>>()?,
                     )));
                 }
+                FUSE_SETATTR if split_word(get_argument(0)?)[0] & FATTR_SIZE != 0 => {
+                    RequestKind::Truncation
+                }
                 // Both flags that name a lock owner have one value. Only a direct request has it.
                 FUSE_READ | FUSE_WRITE => {
                     let (offset, [size_bytes, flags]) =
@@ -136,6 +143,17 @@ impl<'a> QueueReader<'a> {
         rustix::io::write(self.device, &reply.concat())?;
         Ok(())
     }
+}
+
+/// Answers the request `id`, which has been read from `device`, with `EIO`.
+pub fn fail_request(device: BorrowedFd, id: RequestId) -> io::Result<()> {
+    // `fuse_out_header`.
+    let length_and_error = [16, -libc::EIO].map(i32::to_ne_bytes).concat();
+    rustix::io::write(
+        device,
+        &[&length_and_error[..], &id.0.to_ne_bytes()].concat(),
+    )?;
+    Ok(())
 }
 
 impl AsRawFd for QueueReader<'_> {

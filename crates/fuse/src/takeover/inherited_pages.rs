@@ -2,7 +2,8 @@
 //!
 //! Such a page has no base, and no recall would drop it. A clean one needs no request. But an invalidation
 //! waits at a page that is dirty, or locked for a request. So after a crash, it reads the kernel's queue: it
-//! records each write-back as dropped, continues beside each locked range, and has the other requests resent.
+//! records each write-back as dropped, continues beside each locked range, fails a truncation that holds
+//! back such a write-back, and has the other requests resent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -12,7 +13,7 @@ use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use fuser::INodeNo;
+use fuser::{INodeNo, RequestId};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 pub use shinglefs_client::DroppedPages;
@@ -27,7 +28,7 @@ use crate::cache::pages::{PageCache, WHOLE_FILE, round_to_pages};
 use crate::cache::size::{POLL_INTERVAL, SIZE_CHANGE_TIMEOUT};
 use crate::context::own_threads::OwnThread;
 use crate::kernel::notify::MAX_WRITE_BACK_COUNT;
-use crate::kernel::queue::{QueueReader, QueueSettings, QueuedMessage, RequestKind};
+use crate::kernel::queue::{QueueReader, QueueSettings, QueuedMessage, RequestKind, fail_request};
 use crate::mount::services::Services;
 
 /// The predecessor's sessions, and so its locks, outlast it by three times this.
@@ -40,6 +41,8 @@ struct Progress {
     message_count: u64,
     /// By file, the offsets at which a locked range starts or ends.
     lock_boundaries: BTreeSet<(InodeId, u64)>,
+    /// The unanswered truncation of each file.
+    truncation_ids: BTreeMap<InodeId, RequestId>,
 }
 
 struct PageDropper<'a> {
@@ -50,7 +53,7 @@ struct PageDropper<'a> {
     progress: Mutex<Progress>,
 }
 
-/// The pages of a file that stays blocked, as by a truncation in progress, are dropped once requests are served.
+/// The pages of a file that stays blocked are dropped once requests are served.
 /// A predecessor that `is_drained` has left only such pages as its unanswered requests have brought.
 pub async fn drop_mappable_pages(
     services: &Services, settings: QueueSettings, records: &mut InheritedRecords,
@@ -127,7 +130,16 @@ impl PageDropper<'_> {
             }
             let is_idle = std::mem::replace(&mut old_message_count, message_count) == message_count;
             poll_count = if is_idle { poll_count + 1 } else { 0 };
+            if poll_count == BLOCKED_POLL_COUNT && self.fail_truncation(cache.inode) {
+                poll_count = 0;
+            }
         }
+    }
+
+    /// Returns whether `inode` had a truncation in progress.
+    fn fail_truncation(&self, inode: InodeId) -> bool {
+        let id = self.progress.lock().truncation_ids.remove(&inode);
+        id.is_some_and(|id| fail_request(self.services.kernel.device.as_fd(), id).is_ok())
     }
 
     async fn read_messages(
@@ -176,6 +188,9 @@ impl PageDropper<'_> {
                         let offsets = pages.flat_map(|pages| [pages.start, pages.end]);
                         (progress.lock_boundaries)
                             .extend(offsets.map(|offset| (cache.inode, offset)));
+                    }
+                    (Some(cache), RequestKind::Truncation) => {
+                        progress.truncation_ids.insert(cache.inode, id);
                     }
                     _ => {}
                 }

@@ -28,7 +28,7 @@ Each proof in [bugs/](bugs/) was checked against that rule. The named functions 
 | [K194](bugs/K194-moved-directory-gives-estale.md) | Limit, and a clean error. Its second `flock` is K404 | `__d_unalias` returns `ESTALE` if a `trylock` fails, and tells the mount nothing | It is one, and changes nothing |
 | [K279](bugs/K279-setxattr-on-removed-directory-is-stale.md) | Fixed for descriptors; refused otherwise | `OPENDIR` takes a handle on the shard | |
 | [K402](bugs/K402-umount-returns-before-commit.md) | Fixed for `umount`; a limit for `umount2` | `fuse_conn_destroy` sends `DESTROY` only for `fuseblk` and virtiofs | No request |
-| K404 | Limit | `fuse_dir_operations` has no `flock` and no `lock`, so `flock` calls `locks_lock_file_wait`. `locks/directory_flock_excludes_other_mounts.py` shows it | No request. The `OPENDIR` before it is that of every listing |
+| [K404](bugs/K404-directory-lock-is-local.md) | Limit | `fuse_dir_operations` has no `flock` and no `lock`, so `flock` calls `locks_lock_file_wait`. `locks/directory_flock_excludes_other_mounts.py` shows it | No request. The `OPENDIR` before it is that of every listing |
 
 ## Mounting as `fuseblk`
 

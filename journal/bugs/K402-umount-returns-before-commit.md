@@ -36,4 +36,4 @@ One read of `/proc` for each `statfs` of the mount's root. With uncommitted stor
 
 ## Tests
 
-The `K402` scenario.
+The `K402` scenarios, of which `mounts/umount2_commits_stores` is marked.

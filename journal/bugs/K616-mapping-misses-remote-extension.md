@@ -34,7 +34,7 @@ A load after the last page gets `SIGBUS` until a call on that host has seen the 
 | Keep the kernel's size far above the file's | Cached reads would return padding |
 | Poll the size of mapped files | A program that is told the new length still gets `SIGBUS`, but only sometimes |
 
-The first is exact, and needs new lease messages.
+The first needs new lease messages, and is exact while the hosts are in contact. No option is exact beyond that: `filemap_fault` compares the page with the size before any request, so a cut-off mount can neither learn the size nor delay the load. Each extension would have to wait without limit for every host that has the file open.
 
 ## Tests
 

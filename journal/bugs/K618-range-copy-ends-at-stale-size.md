@@ -26,6 +26,7 @@ A query of the attributes for each, usually from the mount's leases. Cold reads 
 
 A copy that starts at the old size, or a `sendfile` whose last page is cached, sends no request. So the kernel must have the size before any other mount's `stat` returns it.
 Each commit that extends a file would wait for all mounts that have it open, and 30 s for a dead one. Readers hold no lease that could carry this, and one of 1,500 would stall a log's writer. Not built.
+Even that would end with the 30 s: a cut-off host would still report the old end, and its mount gets no request that it could delay or fail.
 
 ## Tests
 

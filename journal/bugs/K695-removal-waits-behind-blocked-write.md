@@ -18,7 +18,7 @@ The write cannot give up the lock: FUSE has no reply that restarts a call, and a
 
 An independent test showed that this opens a hole. A lookup that returns another inode invalidates the dentry, which detaches every mount over it, before the kernel checks the caller's permission. So any user's refused `unlink` uncovered a file below a bind mount. The fix was undone, and the bug is open.
 
-Not tried: an alias only for a known caller that may remove the name, and in whose namespace no mount covers it.
+An alias only for a known caller that may remove the name, and in whose namespace no mount covers it, would narrow that hole but not close it. The invalidation detaches the mounts of all namespaces, and the call can still fail after its lookup, as with `RENAME_NOREPLACE`. A container's mask over a file would then be gone, and the file still there. It was not built.
 
 ## Tests
 

@@ -53,6 +53,8 @@ pub struct RpcClient {
     network: Arc<dyn Network>,
     version_policy: VersionPolicy,
     channels: Arc<Mutex<ChannelPool>>,
+    /// Every connection that the pool or a call may still refer to.
+    open_channels: Arc<Mutex<Vec<(TrafficClass, std::sync::Weak<Channel>)>>>,
     busy_servers: Arc<BusyServers>,
     relays: Option<Arc<RelayTable>>,
     precondition: Option<Arc<Precondition>>,
@@ -72,6 +74,7 @@ impl RpcClient {
             network,
             version_policy,
             channels: Arc::default(),
+            open_channels: Arc::default(),
             busy_servers: Arc::default(),
             relays: None,
             precondition: None,
@@ -274,7 +277,33 @@ impl RpcClient {
             task,
         });
         channels.insert(key, channel.clone());
+        let mut open_channels = self.open_channels.lock();
+        if open_channels.len() > 2 * channels.len() {
+            open_channels.retain(|(_, channel)| channel.strong_count() > 0);
+        }
+        open_channels.push((traffic_class, Arc::downgrade(&channel)));
         channel
+    }
+
+    /// Closes each connection of `traffic_class` that may still transmit a dropped call. Its other calls
+    /// fail with `Unreachable`.
+    pub async fn discard_dropped_calls(&self, traffic_class: TrafficClass) {
+        let channels = Vec::from_iter(
+            (self.open_channels.lock().iter())
+                .filter(|(class, _)| *class == traffic_class)
+                .filter_map(|(_, channel)| channel.upgrade())
+                .filter(|channel| channel.calls.state.lock().may_transmit_dropped_call()),
+        );
+        for channel in &channels {
+            channel.task.abort();
+            channel.calls.fail_calls(Error::Unreachable {
+                address: channel.address.clone(),
+                reason: "the connection was closed to discard a dropped call".to_owned(),
+            });
+        }
+        while !channels.iter().all(|channel| channel.task.is_finished()) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
     }
 }
 
@@ -343,6 +372,9 @@ struct CallState {
     reply_senders: BTreeMap<u64, (oneshot::Sender<Reply>, Option<Arc<Notify>>)>,
     /// The start of the earliest call that was sent and abandoned with nothing received since.
     abandoned_call: Option<CallStart>,
+    /// The last call that was sent and dropped without a response, and the last one with a response.
+    dropped_call_id: Option<u64>,
+    answered_call_id: Option<u64>,
     failure: Option<Error>,
     /// The point reads after the last call that the server is known to have received.
     point_read_ids: VecDeque<u64>,
@@ -351,6 +383,11 @@ struct CallState {
 }
 
 impl CallState {
+    /// A response shows that the server has received all earlier calls.
+    fn may_transmit_dropped_call(&self) -> bool {
+        self.dropped_call_id > self.answered_call_id
+    }
+
     /// Whether the unsent frames are point reads, and fewer than those in transit. A busy
     /// connection thus carries about two batches per round trip, however its calls arrive.
     fn is_batching(&self) -> bool {
@@ -476,6 +513,7 @@ impl CallTable {
 
     fn finish_call(&self, call_id: u64, reply: Reply) {
         let mut state = self.state.lock();
+        state.answered_call_id = state.answered_call_id.max(Some(call_id));
         let was_batching = state.is_batching();
         // An earlier read that is still unanswered waits in its handler, and delays no other.
         while state
@@ -518,8 +556,11 @@ impl Drop for CallGuard<'_> {
         let is_recorded = state
             .abandoned_call
             .is_some_and(|start| self.calls.is_silent_since(&start));
-        if is_unanswered && is_sent && !is_recorded {
-            state.abandoned_call = Some(self.start);
+        if is_unanswered && is_sent {
+            state.dropped_call_id = state.dropped_call_id.max(Some(self.call_id));
+            if !is_recorded {
+                state.abandoned_call = Some(self.start);
+            }
         }
     }
 }

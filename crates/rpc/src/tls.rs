@@ -285,7 +285,10 @@ async fn end_encryption(stream: TlsStream<Socket>) -> io::Result<TcpStream> {
 #[async_trait]
 impl Network for TlsNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        let socket = prepare_socket(TcpStream::connect(address).await?)?;
+        let socket = TcpStream::connect(address).await?;
+        // The kernel must not deliver a request after its connection or its process has ended.
+        socket.set_zero_linger()?;
+        let socket = prepare_socket(socket)?;
         let connector = TlsConnector::from(self.configs.lock().client.clone());
         let server_name = ServerName::try_from(SERVER_NAME).expect("the name is a valid DNS name");
         let mut stream = connector.connect(server_name, socket).await?;

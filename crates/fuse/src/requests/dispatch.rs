@@ -14,6 +14,7 @@ use std::time::Duration;
 use fuser::{Errno, RequestId};
 use futures::FutureExt;
 use shinglefs_client::Client;
+use shinglefs_protocol::TrafficClass;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -68,6 +69,17 @@ pub async fn wait_for_kill(caller: Option<Caller>) {
     sleep(KILL_POLL_INTERVAL).await;
     while !caller.is_some_and(Caller::is_killed) {
         sleep(KILL_POLL_INTERVAL).await;
+    }
+}
+
+/// Fences them at their shards, or else keeps them from reaching those after a partition.
+async fn cancel_abandoned_mutations(client: &Client) {
+    if timeout(FENCE_TIMEOUT, client.wait_for_fences())
+        .await
+        .is_err()
+    {
+        let rpc = client.cluster().rpc();
+        rpc.discard_dropped_calls(TrafficClass::Control).await;
     }
 }
 
@@ -132,7 +144,7 @@ impl Dispatcher {
                 operation.set(None);
             }
             if let Some(client) = client.filter(|_| result.is_none()) {
-                let _ = Box::pin(timeout(FENCE_TIMEOUT, client.wait_for_fences())).await;
+                Box::pin(cancel_abandoned_mutations(&client)).await;
             }
             respond(result.unwrap_or(Err(errno.into())));
             drop(admission);

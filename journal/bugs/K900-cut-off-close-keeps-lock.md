@@ -27,3 +27,5 @@ If the mount dies or is cut off between the `close` and its `RELEASE`, its lock 
 ## Tests
 
 `locks/close_of_cut_off_mount_waits_for_release`. No test has a deposed leader.
+
+`mounts/killed_worker_is_replaced` relied on the early return, to kill a worker during a `RELEASE`. It now gets that request from a descriptor in a socket's queue.

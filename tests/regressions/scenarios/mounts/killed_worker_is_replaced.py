@@ -4,6 +4,7 @@ import fcntl
 import mmap
 import os
 import signal
+import socket
 import time
 
 from harness.calls import Call, get_outcome, wait_until
@@ -91,8 +92,13 @@ def check_interrupted_release(cluster):
     os.open(path, os.O_PATH)  # The kernel would otherwise forget the node.
     inode_number = str(os.fstat(descriptor).st_ino)
     assert inode_number in cluster.check_admin("list-holders", path).split()
-    pause_nodes(cluster)
+    # A `close` would wait for the nodes. The end of a socket drops the last reference without one.
+    sender, receiver = socket.socketpair()
+    socket.send_fds(sender, [b"."], [descriptor])
     os.close(descriptor)
+    assert inode_number in cluster.check_admin("list-holders", path).split()
+    pause_nodes(cluster)
+    receiver.close()
     time.sleep(0.3)  # Without a reply, the kernel would resend the request.
     cluster.kill_worker()
     pause_nodes(cluster, signal.SIGCONT)

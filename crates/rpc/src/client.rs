@@ -54,7 +54,7 @@ pub struct RpcClient {
     version_policy: VersionPolicy,
     channels: Arc<Mutex<ChannelPool>>,
     /// Every connection that the pool or a call may still refer to.
-    open_channels: Arc<Mutex<Vec<(TrafficClass, std::sync::Weak<Channel>)>>>,
+    open_channels: Arc<Mutex<ChannelList>>,
     busy_servers: Arc<BusyServers>,
     relays: Option<Arc<RelayTable>>,
     precondition: Option<Arc<Precondition>>,
@@ -63,6 +63,7 @@ pub struct RpcClient {
 
 type Precondition = dyn Fn() -> Result<()> + Send + Sync;
 type ChannelPool = FxHashMap<(Address, TrafficClass), Arc<Channel>>;
+type ChannelList = Vec<(TrafficClass, std::sync::Weak<Channel>)>;
 
 impl RpcClient {
     pub fn new(network: Arc<dyn Network>) -> Self {

@@ -1,7 +1,7 @@
 # Bug: K905
 """Appends do not inspect the same sleeping readers of the cached file again and again.
 
-It counts the `read` calls of the worker, which include those of `/proc`. The control has no readers.
+It counts the `read` calls of the worker, including those of `/proc`. The control has no readers.
 """
 
 import os

@@ -1,12 +1,11 @@
-//! Which nodes hold the copies of a group, and how a node replaces its own.
+//! Which nodes hold the copies of a group, and when a node replaces or deletes its own.
 //!
 //! Invariant: a complete copy is deleted only after a more recent one is complete on the same node,
-//! or on every node that should hold one.
+//! or on every node that should hold one. [`crate::copy_writer`] has the exception for a full node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
-use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_cluster::list_groups;
 use shinglefs_protocol::cluster::{ClusterMap, DriveHealth};
 use shinglefs_protocol::{DriveId, GroupId, NodeId, Result, codec};
@@ -14,9 +13,10 @@ use tokio::time::{Instant, sleep_until};
 use twox_hash::XxHash3_64;
 
 use crate::archive::{ArchiveHeader, ArchiveReader};
+use crate::copy_replacement::replace_copies;
 use crate::copy_store::{CopyStore, StoredCopy};
-use crate::export::download_from_leader;
-use crate::messages::{CALL_TIMEOUT, DRIVE_SCAN_TIMEOUT, RefreshCopies, ScanDataDrives};
+use crate::copy_writer::CopyWriter;
+use crate::messages::{CALL_TIMEOUT, ScanDataDrives};
 use crate::retry::is_damage;
 
 /// The copies of a full shard then take 5 MB/s of its leader's link and of the cluster's drives.
@@ -37,7 +37,7 @@ fn list_candidates(map: &ClusterMap) -> BTreeSet<NodeId> {
 }
 
 /// Uses rendezvous hashing, so that every node computes the same result. Voters come last.
-fn list_holders(map: &ClusterMap, group: GroupId) -> Vec<NodeId> {
+pub(crate) fn list_holders(map: &ClusterMap, group: GroupId) -> Vec<NodeId> {
     let mut nodes = Vec::from_iter(list_candidates(map));
     nodes.sort_by_cached_key(|node| {
         (
@@ -52,7 +52,7 @@ fn list_holders(map: &ClusterMap, group: GroupId) -> Vec<NodeId> {
 pub(crate) struct CopyKeeper {
     node: NodeId,
     period: Duration,
-    pub store: CopyStore,
+    pub writer: CopyWriter,
     /// Keeps a copy that is being written from being deleted as incomplete.
     refresh_lock: tokio::sync::Mutex<()>,
 }
@@ -62,19 +62,21 @@ impl CopyKeeper {
         Self {
             node,
             period,
-            store,
+            // Every holder has replaced its copy within that time, even if it has once failed.
+            writer: CopyWriter::new(node, store, 2 * period),
             refresh_lock: tokio::sync::Mutex::default(),
         }
     }
 
     fn draw_delay(&self, max_delay: Duration) -> Duration {
-        let fraction = self.store.cluster.environment().generate_u64() as f64 / u64::MAX as f64;
+        let fraction =
+            self.writer.store.cluster.environment().generate_u64() as f64 / u64::MAX as f64;
         max_delay.mul_f64(1.0 - MAX_JITTER_RATIO * fraction)
     }
 
     /// Copies a group when it is new, and then once in each period. Never returns.
     pub async fn refresh_periodically(&self, mut is_restarted: bool) {
-        let mut maps = self.store.cluster.watch_map();
+        let mut maps = self.writer.store.cluster.watch_map();
         let mut due_times = BTreeMap::<GroupId, Instant>::new();
         loop {
             let map = maps.borrow_and_update().clone();
@@ -111,19 +113,18 @@ impl CopyKeeper {
     /// Returns the time until the next copy is due. The age of a stored copy counts, also after a restart.
     async fn refresh_if_due(&self, group: GroupId) -> Result<Duration> {
         let _guard = self.refresh_lock.lock().await;
-        let map = self.store.cluster.get_map();
-        let (copies, scan) = self.store.scan_drives().await?;
+        let map = self.writer.store.cluster.get_map();
+        let (copies, scan) = self.writer.store.scan_drives().await?;
         let headers = scan.copies.iter().filter(|header| header.group == group);
         let copy_time = headers.max().map(|header| SystemTime::from(header.time));
         if list_holders(&map, group).contains(&self.node) {
-            let now = self.store.cluster.environment().get_wall_time();
+            let now = self.writer.store.cluster.environment().get_wall_time();
             if let Some(age) = copy_time.and_then(|time| now.duration_since(time).ok())
                 && age < self.period / 2
             {
                 return Ok(self.period - age);
             }
-            let result = self.copy_group(group).await;
-            // A failure leaves an incomplete copy.
+            let result = self.writer.copy_group(group).await;
             result.and(self.delete_superseded_copies(&map).await)?;
         } else if copy_time.is_some() || copies.len() > scan.copies.len() {
             self.delete_superseded_copies(&map).await?;
@@ -133,7 +134,7 @@ impl CopyKeeper {
 
     /// Has other drives take over the node's copies whenever one of its drives starts to drain.
     pub async fn follow_drains(&self) {
-        let mut maps = self.store.cluster.watch_map();
+        let mut maps = self.writer.store.cluster.watch_map();
         let mut handled_drives = BTreeSet::new();
         while maps.changed().await.is_ok() {
             let drives = self.list_draining_drives();
@@ -151,38 +152,30 @@ impl CopyKeeper {
 
     fn list_draining_drives(&self) -> BTreeSet<DriveId> {
         let (map, drives) = (
-            self.store.cluster.get_map(),
-            self.store.storage.list_drives(),
+            self.writer.store.cluster.get_map(),
+            self.writer.store.storage.list_drives(),
         );
         let ids = drives.iter().map(|drive| drive.id());
         ids.filter(|&id| map.get_drive_health(id) == DriveHealth::Draining)
             .collect()
     }
 
+    /// See [`crate::HandOverCopies`].
     pub async fn hand_over_copies(&self) -> Result<()> {
-        let (map, drives) = (&self.store.cluster.get_map(), self.list_draining_drives());
+        let (map, drives) = (
+            &self.writer.store.cluster.get_map(),
+            self.list_draining_drives(),
+        );
         let guard = self.refresh_lock.lock().await;
-        let (copies, _) = self.store.scan_drives().await?;
+        let (copies, _) = self.writer.store.scan_drives().await?;
         drop(guard);
-        let mut holders = BTreeSet::new();
-        for copy in copies
-            .iter()
-            .filter(|copy| copy.list_drives().any(|drive| drives.contains(&drive)))
-        {
-            holders.extend(
-                copy.get_header()
-                    .into_iter()
-                    .flat_map(|header| list_holders(map, header.group)),
-            );
-        }
-        for holder in holders {
-            let address = &map.nodes[&holder].address;
-            self.store
-                .cluster
-                .rpc()
-                .call(address, &RefreshCopies, DRIVE_SCAN_TIMEOUT)
-                .await?;
-        }
+        let groups = BTreeSet::from_iter(
+            (copies.iter())
+                .filter(|copy| copy.list_drives().any(|drive| drives.contains(&drive)))
+                .filter_map(|copy| Some(copy.get_header()?.group)),
+        );
+        let holders = groups.iter().flat_map(|&group| list_holders(map, group));
+        replace_copies(&self.writer.store.cluster, map, &groups, holders.collect()).await?;
         let _guard = self.refresh_lock.lock().await;
         self.delete_superseded_copies(map).await
     }
@@ -191,7 +184,7 @@ impl CopyKeeper {
     pub async fn scrub_copies(&self) -> Result<u64> {
         let guard = self.refresh_lock.lock().await;
         let mut damaged_count = 0;
-        for copy in self.store.scan_drives().await?.0 {
+        for copy in self.writer.store.scan_drives().await?.0 {
             let read_copy = async {
                 copy.verify_zone_headers().await?;
                 let (_, mut reader) = ArchiveReader::open(copy.into_bytes()).await?;
@@ -216,13 +209,13 @@ impl CopyKeeper {
     /// Tries every group, and returns the first error.
     pub async fn refresh_copies(&self) -> Result<()> {
         let _guard = self.refresh_lock.lock().await;
-        let map = self.store.cluster.get_map();
+        let map = self.writer.store.cluster.get_map();
         let groups = Vec::from_iter(
             list_groups(&map).filter(|&group| list_holders(&map, group).contains(&self.node)),
         );
         let mut results = Vec::new();
         for group in groups {
-            let result = self.copy_group(group).await;
+            let result = self.writer.copy_group(group).await;
             results.push(
                 result.inspect_err(
                     |error| tracing::warn!(%group, %error, "cannot copy the metadata"),
@@ -238,28 +231,24 @@ impl CopyKeeper {
         results.into_iter().collect()
     }
 
-    async fn copy_group(&self, group: GroupId) -> Result<()> {
-        // Every holder has replaced its copy within that time, even if it has once failed.
-        let retention = Some(2 * self.period);
-        let mut frames = download_from_leader(&self.store.cluster, group, retention).await?;
-        let first_frame = stream::iter(frames.try_next().await?.map(Ok));
-        let (header, _) = ArchiveReader::open(first_frame.clone().boxed()).await?;
-        self.store
-            .write_copy(header, first_frame.chain(frames).boxed())
-            .await
-    }
-
     async fn delete_superseded_copies(&self, map: &ClusterMap) -> Result<()> {
-        let (copies, _) = self.store.scan_drives().await?;
+        let (copies, _) = self.writer.store.scan_drives().await?;
         let headers = Vec::from_iter(copies.iter().filter_map(StoredCopy::get_header));
         for copy in copies {
-            if let Some(header) = copy.get_header()
-                && !is_superseded(header, &headers)
-                && !self.is_superseded_on_holders(header, map).await
-            {
-                continue;
+            let is_kept = match copy.get_header() {
+                Some(header) => {
+                    !is_superseded(header, &headers)
+                        && !self.is_superseded_on_holders(header, map).await
+                }
+                // The next attempt reuses its zones.
+                None => copy.find_part_header().is_some_and(|header| {
+                    !is_superseded(header, &headers)
+                        && list_holders(map, header.group).contains(&self.node)
+                }),
+            };
+            if !is_kept {
+                copy.reset_zones().await?;
             }
-            copy.reset_zones().await?;
         }
         Ok(())
     }
@@ -271,7 +260,7 @@ impl CopyKeeper {
         }
         for holder in holders {
             let address = &map.nodes[&holder].address;
-            let scan = (self.store.cluster.rpc())
+            let scan = (self.writer.store.cluster.rpc())
                 .call(address, &ScanDataDrives, CALL_TIMEOUT)
                 .await;
             if !scan.is_ok_and(|scan| is_superseded(header, &scan.copies)) {

@@ -19,8 +19,8 @@ use shinglefs_protocol::drive::{
     ResetZone,
 };
 use shinglefs_protocol::{
-    AllocationId, BLOCK_PAYLOAD_BYTES, DriveId, Error, LeaseEpoch, Result, SegmentId, ShardId,
-    ZoneId, codec,
+    AllocationId, BLOCK_PAYLOAD_BYTES, DriveId, Error, GroupId, LeaseEpoch, Result, SegmentId,
+    ShardId, ZoneId, codec,
 };
 use shinglefs_routing::ClusterClient;
 use shinglefs_storage::{
@@ -44,7 +44,7 @@ pub(crate) struct PartDescriptor {
 }
 
 #[derive(Clone)]
-struct CopyZone {
+pub(crate) struct CopyZone {
     drive: Arc<DriveService>,
     segment: SegmentId,
     location: ColumnLocation,
@@ -111,6 +111,11 @@ impl CopyZone {
         }
         self.drive.finish_zone(FinishZone { location }).await
     }
+
+    pub async fn reset_zone(&self) -> Result<()> {
+        let location = self.location;
+        self.drive.reset_zone(ResetZone { location }).await
+    }
 }
 
 /// The zones of one copy, each with its descriptor if it is valid, in the order of their parts.
@@ -125,6 +130,11 @@ impl StoredCopy {
             .zip(&self.0)
             .all(|(index, (_, part))| part.is_some_and(|part| part.index == index));
         (has_all_parts && last.is_last).then_some(last.header)
+    }
+
+    /// Returns the header in any valid part, also of an incomplete copy.
+    pub fn find_part_header(&self) -> Option<ArchiveHeader> {
+        (self.0.iter()).find_map(|(_, part)| part.map(|part| part.header))
     }
 
     pub fn list_drives(&self) -> impl Iterator<Item = DriveId> {
@@ -164,20 +174,26 @@ impl StoredCopy {
     }
 
     pub async fn reset_zones(&self) -> Result<()> {
-        for (
-            CopyZone {
-                drive, location, ..
-            },
-            _,
-        ) in &self.0
-        {
-            drive
-                .reset_zone(ResetZone {
-                    location: *location,
-                })
-                .await?;
+        for (zone, _) in &self.0 {
+            zone.reset_zone().await?;
         }
         Ok(())
+    }
+}
+
+/// The zones that a node's copies of one group occupy on its healthy drives.
+#[derive(Default)]
+pub(crate) struct GroupZones {
+    /// Of the most recent complete copy.
+    pub header: Option<ArchiveHeader>,
+    pub complete_zones: Vec<CopyZone>,
+    /// What failed attempts have written.
+    pub incomplete_zones: Vec<CopyZone>,
+}
+
+impl GroupZones {
+    pub fn count_zones(&self) -> usize {
+        self.complete_zones.len() + self.incomplete_zones.len()
     }
 }
 
@@ -268,20 +284,58 @@ impl CopyStore {
         Ok((copies.into_values().collect(), scan))
     }
 
+    pub async fn list_group_zones(&self, group: GroupId) -> Result<GroupZones> {
+        let (copies, _) = self.scan_drives().await?;
+        let (mut zones, map) = (GroupZones::default(), self.cluster.get_map());
+        for copy in copies {
+            if (copy.find_part_header()).is_none_or(|header| header.group != group) {
+                continue;
+            }
+            let header = copy.get_header();
+            zones.header = zones.header.max(header);
+            let target = match header {
+                Some(_) => &mut zones.complete_zones,
+                None => &mut zones.incomplete_zones,
+            };
+            let copy_zones = copy.0.into_iter().map(|(zone, _)| zone);
+            target.extend(
+                copy_zones
+                    .filter(|zone| map.get_drive_health(zone.drive.id()) == DriveHealth::Healthy),
+            );
+        }
+        Ok(zones)
+    }
+
+    /// Returns the bytes of an archive that one zone holds.
+    pub fn get_part_capacity_bytes(&self) -> usize {
+        self.cluster.get_map().parameters.column_payload_bytes() as usize - BLOCK_PAYLOAD_BYTES
+    }
+
+    fn list_healthy_drives(&self) -> Vec<Arc<DriveService>> {
+        let (mut drives, map) = (self.storage.list_drives(), self.cluster.get_map());
+        drives.retain(|drive| map.get_drive_health(drive.id()) == DriveHealth::Healthy);
+        drives
+    }
+
+    /// Returns, for each healthy drive, its empty zones beyond the reserve of `class`.
+    pub fn list_spare_counts(&self, class: AllocationClass) -> impl Iterator<Item = i64> {
+        (self.list_healthy_drives().into_iter()).map(move |drive| drive.count_spare_zones(class))
+    }
+
     /// Stores the archive `bytes`, which has `header`. A failure leaves an incomplete copy.
-    pub async fn write_copy(&self, header: ArchiveHeader, bytes: ByteStream) -> Result<()> {
-        let capacity_bytes =
-            self.cluster.get_map().parameters.column_payload_bytes() as usize - BLOCK_PAYLOAD_BYTES;
+    ///
+    /// Each part replaces one of `reused_zones`, in their order, so that no writer can take that
+    /// space. Further parts take empty zones of `class`.
+    pub async fn write_copy(
+        &self,
+        header: ArchiveHeader,
+        bytes: &mut ByteStream,
+        reused_zones: Vec<CopyZone>,
+        class: AllocationClass,
+    ) -> Result<()> {
+        let capacity_bytes = self.get_part_capacity_bytes();
         let segment = SegmentId(self.generate_allocation().0);
-        // Writers leave only the reserve of a full cluster, which the zones of the previous copy then refill.
-        let (_, scan) = self.scan_drives().await?;
-        // On other clusters, the trash and the cleaner do.
-        let is_refilled = scan.copies.iter().any(|copy| copy.group == header.group)
-            || self.cluster.get_usage().get_reported_available_bytes() > capacity_bytes as u64;
-        let class = match is_refilled {
-            true => AllocationClass::Repair,
-            false => AllocationClass::Foreground,
-        };
+        let mut reused_zones = reused_zones.into_iter();
         let (mut bytes, mut buffer) = (bytes.fuse(), BytesMut::new());
         for index in 0.. {
             while buffer.len() <= capacity_bytes
@@ -296,6 +350,10 @@ impl CopyStore {
                 index,
                 is_last,
                 length_bytes,
+            };
+            let class = match reused_zones.next() {
+                Some(zone) => zone.reset_zone().await.map(|()| AllocationClass::Clean)?,
+                None => class,
             };
             self.bind_zone(segment, class)?
                 .write_part(descriptor, part)
@@ -316,9 +374,7 @@ impl CopyStore {
     }
 
     fn bind_zone(&self, segment: SegmentId, class: AllocationClass) -> Result<CopyZone> {
-        let map = self.cluster.get_map();
-        let drive = (self.storage.list_drives().into_iter())
-            .filter(|drive| map.get_drive_health(drive.id()) == DriveHealth::Healthy)
+        let drive = (self.list_healthy_drives().into_iter())
             .max_by_key(|drive| drive.count_spare_zones(class))
             .ok_or_else(|| Error::Unavailable {
                 reason: "the node has no healthy data drive".to_owned(),

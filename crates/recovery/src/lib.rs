@@ -10,6 +10,7 @@ mod column_locator;
 mod copy_replacement;
 mod copy_schedule;
 mod copy_store;
+mod copy_writer;
 mod export;
 mod messages;
 mod plan;

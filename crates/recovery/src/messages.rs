@@ -53,6 +53,9 @@ pub(crate) struct DriveScan {
     pub max_shard: Option<ShardId>,
     /// Without the failed ones.
     pub drives: Vec<DriveId>,
+    /// The group whose copy the node overwrites, or is about to. Since protocol version 10.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overwritten_group: Option<GroupId>,
 }
 
 /// Lists the zones of `drive` whose headers are readable and name `shard`.
@@ -74,7 +77,8 @@ pub struct ScrubCopies {
     pub is_waiting: bool,
 }
 
-/// Returns once the copies on the node's draining drives have successors elsewhere.
+/// Returns once the copies on the node's draining drives have a successor elsewhere. Such a copy
+/// stays while one of its group's holders is too full for its own.
 #[derive(Serialize, Deserialize)]
 pub struct HandOverCopies;
 

@@ -82,7 +82,7 @@ impl RecoveryService {
                 self.host.find_drive_fault(),
                 Some(MetadataDriveFault::Failed { .. } | MetadataDriveFault::Hung { .. })
             ),
-            cached_map: self.copies.store.cluster.get_map(),
+            cached_map: self.copies.writer.store.cluster.get_map(),
             replicas: self.host.list_summaries(),
             failed_replicas: self.host.list_failed_replicas(),
             revoked_serials: self.host.get_node_record().revoked_serials.clone(),
@@ -98,7 +98,7 @@ impl RecoveryService {
             OpenExport::Replica(group) => (group, self.host.export_state(group, true).await?),
             OpenExport::Preserved(group) => (group, self.host.export_preserved_state(group).await?),
             OpenExport::Copy(header) => {
-                let (copies, _) = self.copies.store.scan_drives().await?;
+                let (copies, _) = self.copies.writer.store.scan_drives().await?;
                 let copy = copies
                     .into_iter()
                     .find(|copy| copy.get_header() == Some(header));
@@ -132,10 +132,15 @@ impl RecoveryService {
             Ok(service.inspect_replicas())
         });
         self.add_route(router, |service, _: ScanDataDrives| async move {
-            Ok(service.copies.store.scan_drives().await?.1)
+            service.copies.writer.report_drive_scan().await
         });
         self.add_route(router, |service, request: ListShardZones| async move {
-            let drive = service.copies.store.storage.get_drive(request.drive)?;
+            let drive = service
+                .copies
+                .writer
+                .store
+                .storage
+                .get_drive(request.drive)?;
             let mut headers = load_headers(&drive, drive.list_zones()).await?;
             headers.retain(|(_, header)| header.segment.shard() == request.shard);
             Ok(headers)
@@ -146,11 +151,11 @@ impl RecoveryService {
         });
         self.add_route(router, |service, _: RefreshCopies| async move {
             // The caller may know of a drain that this node does not.
-            refresh_map(&service.copies.store.cluster).await?;
+            refresh_map(&service.copies.writer.store.cluster).await?;
             service.copies.refresh_copies().await
         });
         self.add_route(router, |service, _: HandOverCopies| async move {
-            refresh_map(&service.copies.store.cluster).await?;
+            refresh_map(&service.copies.writer.store.cluster).await?;
             service.copies.hand_over_copies().await
         });
         self.add_route(router, |service, ScrubCopies { is_waiting }| async move {

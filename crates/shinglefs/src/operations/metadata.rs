@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use bytesize::ByteSize;
-use futures::future::join_all;
 use shinglefs_client::{Client, ClientConfig};
 use shinglefs_environment::Environment;
 use shinglefs_import::duplicate_file;
@@ -14,16 +13,16 @@ use shinglefs_maintenance::{check_filesystem, repair_namespace};
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::{Error, GroupId, NodeId};
 use shinglefs_recovery::{
-    DRIVE_SCAN_TIMEOUT, GroupPlan, RecoveryOptions, RefreshCopies, Source, Survey,
-    check_accepted_loss, clear_displayed_plans, export_metadata, plan_recovery,
-    record_displayed_plans, restore_groups,
+    DRIVE_SCAN_TIMEOUT, GroupPlan, RecoveryOptions, Source, Survey, check_accepted_loss,
+    clear_displayed_plans, export_metadata, plan_recovery, record_displayed_plans,
+    replace_all_copies, restore_groups,
 };
 use shinglefs_routing::ClusterClient;
 use shinglefs_rpc::RpcClient;
 
 use super::fsck::print_lost_ranges;
 use super::node_record::publish_node_record;
-use super::{fetch_status, format_table, list_up_nodes, wait_for_completion};
+use super::{fetch_status, format_table, wait_for_completion};
 use crate::admin::{AdminArguments, Connector};
 use crate::config::Endpoint;
 use crate::credential_updates::apply_revocations;
@@ -163,20 +162,10 @@ async fn refresh_copies(admin: &AdminArguments) -> Result<()> {
     list_sources(admin).await
 }
 
-/// Waits for every node, and returns the first error.
+/// Waits for every node, and fails if any keeps an outdated copy.
 async fn request_copies(cluster: &ClusterClient) -> Result<(), Error> {
-    let map = cluster.get_map();
-    let nodes = list_up_nodes(cluster)
-        .into_iter()
-        .filter_map(|node| map.nodes.get(&node));
-    join_all(nodes.map(|node| {
-        cluster
-            .rpc()
-            .call(&node.address, &RefreshCopies, DRIVE_SCAN_TIMEOUT)
-    }))
-    .await
-    .into_iter()
-    .collect()
+    let full_drives = replace_all_copies(cluster, &cluster.get_map()).await?;
+    (full_drives.first()).map_or(Ok(()), |&drive| Err(Error::NoEmptyZone { drive }))
 }
 
 async fn export_groups(admin: &AdminArguments, output_directory: PathBuf) -> Result<()> {

@@ -20,6 +20,7 @@ mod isolated_nodes;
 mod leader_links;
 mod lease_model;
 mod lost_blocks;
+mod metadata_copies;
 mod metadata_drives;
 mod metadata_recovery;
 mod old_drives;

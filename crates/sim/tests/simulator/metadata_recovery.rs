@@ -48,7 +48,7 @@ pub fn destroy_metadata_drives(cluster: &mut Cluster, nodes: &[usize]) {
     cluster.run_for(Duration::from_secs(5));
 }
 
-fn collect_survey(cluster: &mut Cluster) -> Survey {
+pub fn collect_survey(cluster: &mut Cluster) -> Survey {
     let id = cluster.get_parameters().cluster;
     cluster.run_on_admin(async move |auditor| {
         let seeds = (auditor.cluster.get_map().nodes.values())
@@ -100,7 +100,7 @@ fn damage_copies(cluster: &mut Cluster, group: GroupId, max_count: usize) {
     }
 }
 
-fn change_cluster(cluster: &mut Cluster, action: AdminAction) {
+pub fn change_cluster(cluster: &mut Cluster, action: AdminAction) {
     let request = ChangeCluster {
         action,
         is_dry_run: false,

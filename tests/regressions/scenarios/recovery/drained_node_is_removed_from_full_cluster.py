@@ -1,4 +1,3 @@
-# Possible violation: ^`remove` failed \d+ times in 30 s: .* no empty zone outside its reserve
 # Bug: K730
 """`remove` of a drained node succeeds although the cluster has filled up after `drain --wait`.
 

@@ -1,44 +1,86 @@
 //! Keeps writable segments for the paced writes of other users, by throttling sustained writers.
 //!
-//! A request is *sustained* once its mount has sent a whole segment without a pause, and *paced* before.
-//! The *headroom* of a sustained request is the number of segments that it must leave writable. At or
-//! above its headroom it is not throttled, so its user gets whatever the cleaner frees beyond the paced
-//! demand. Below it, all throttled requests of a stream share one stripe per [`THROTTLED_STRIPE_INTERVAL`].
+//! A request is *sustained* once its mount has sent a whole segment for its user without a pause, and
+//! *paced* before. The *headroom* of a sustained request is the number of segments that it must leave
+//! writable. At or above its headroom it is not throttled, so its user gets whatever the cleaner frees
+//! beyond the paced demand. Below it, [`crate::admission`] holds its user's further writes to a minimum rate.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shinglefs_placement::Placer;
-use shinglefs_protocol::MAX_COLUMN_COUNT;
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::grant::GrantStripe;
+use shinglefs_protocol::version::PROTOCOL_VERSION_10;
+use shinglefs_protocol::{MAX_COLUMN_COUNT, SessionId};
 use tokio::time::Instant;
 
-/// The minimum rate of throttled writers, which does not depend on the cleaner.
-pub(crate) const THROTTLED_STRIPE_INTERVAL: Duration = Duration::from_secs(1);
+use crate::Context;
+
 /// A paced grant counts for one to two windows, which exceeds the usual interval of checkpoints.
 const DEMAND_WINDOW_DURATION: Duration = Duration::from_secs(3600);
 /// Bounds a shard's report, which every node receives.
 const MAX_REPORTED_USER_COUNT: usize = 8;
 
-/// Returns the bytes by which the burst of `request` exceeds one segment, or `None` if it is paced.
+/// Returns the bytes by which a burst of `sent_bytes` exceeds one segment, or `None` if it is paced.
+pub(crate) fn find_excess_bytes(sent_bytes: u64, placer: &Placer) -> Option<u64> {
+    sent_bytes.checked_sub(placer.map.parameters.max_segment_payload_bytes())
+}
+
+/// Like [`find_excess_bytes`]. The requests of maintenance are never sustained.
 pub(crate) fn find_sustained_bytes(request: &GrantStripe, placer: &Placer) -> Option<u64> {
-    let segment_bytes = placer.map.parameters.max_segment_payload_bytes();
-    (request.burst.sent_bytes.checked_sub(segment_bytes))
+    find_excess_bytes(request.burst.sent_bytes, placer)
         .filter(|_| request.stream.allocation_class() == AllocationClass::Foreground)
 }
 
 /// Returns the headroom of a burst that has sent `sustained_bytes` on all of its mounts, beside the
 /// `paced_bytes` of other users. So a lone user has none, and a burst of n segments has at most n.
-pub(crate) fn compute_headroom(sustained_bytes: u64, paced_bytes: u64, placer: &Placer) -> u64 {
+fn compute_headroom(sustained_bytes: u64, paced_bytes: u64, placer: &Placer) -> u64 {
     let segment_bytes = placer.map.parameters.max_segment_payload_bytes();
     (sustained_bytes.min(paced_bytes) / segment_bytes)
         .min(placer.usage.target_writable_segment_count.div_ceil(2))
 }
 
+/// Whether a sustained burst of `uid` can have a headroom now.
+pub(crate) fn needs_admission(uid: u32, context: &Context) -> bool {
+    let placer = &context.placer;
+    let sum_paced_bytes = || context.paced_demand.sum_other_users(uid, placer);
+    placer.map.active_protocol_version >= PROTOCOL_VERSION_10
+        && can_restore_headroom(placer)
+        && compute_headroom(u64::MAX, sum_paced_bytes(), placer) > 0
+}
+
+/// By user id: the mounts that wait with a sustained request, and the paced bytes of other users.
+pub(crate) struct Headrooms(BTreeMap<u32, (u64, u64)>);
+
+impl Headrooms {
+    /// `requests` has the user id and the session of each sustained request.
+    pub fn new(requests: impl Iterator<Item = (u32, SessionId)>, context: &Context) -> Self {
+        let mut sessions = BTreeMap::<u32, BTreeSet<_>>::new();
+        if can_restore_headroom(&context.placer) {
+            for (uid, session) in requests {
+                sessions.entry(uid).or_default().insert(session);
+            }
+        }
+        let users = sessions.into_iter().map(|(uid, sessions)| {
+            let paced_bytes = context.paced_demand.sum_other_users(uid, &context.placer);
+            (uid, (sessions.len() as u64, paced_bytes))
+        });
+        Self(users.collect())
+    }
+
+    /// Returns the headroom of a request whose mount has sent `excess_bytes` beyond a segment.
+    pub fn compute_count(&self, uid: u32, excess_bytes: u64, context: &Context) -> u64 {
+        self.0.get(&uid).map_or(0, |&(mount_count, paced_bytes)| {
+            let sustained_bytes = excess_bytes.saturating_mul(mount_count);
+            compute_headroom(sustained_bytes, paced_bytes, &context.placer)
+        })
+    }
+}
+
 /// Whether the cleaner is running and has enough garbage to free a segment.
-pub(crate) fn can_restore_headroom(placer: &Placer) -> bool {
+fn can_restore_headroom(placer: &Placer) -> bool {
     let usage = &placer.usage;
     usage.writable_segment_count < usage.target_writable_segment_count
         && !usage.is_exhausted

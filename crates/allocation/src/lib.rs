@@ -9,8 +9,10 @@
 //! - A segment is sealed only after its durable stripes are released, or their sessions have ended. If a
 //!   drive has restarted or writers lack its zones, it is sealed earlier, and the stripes are written again.
 //! - A sustained writer leaves writable segments for the paced writes of other users, and never starves.
+//!   That delays the acceptance of its bytes, and never a grant.
 //! - Avoiding a drive is a preference. A writer that gets no other segment gets one on that drive (I13).
 
+mod admission;
 mod drive_claims;
 mod epoch;
 mod headroom;
@@ -31,7 +33,9 @@ use std::time::Duration;
 use rand_chacha::ChaCha8Rng;
 use shinglefs_placement::Placer;
 use shinglefs_protocol::cluster::{AllocationReport, ClusterMap, ClusterUsage};
-use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe, ReserveSpace};
+use shinglefs_protocol::grant::{
+    AdmitStripe, GrantEvent, GrantId, GrantStripe, GrantedStripe, ReserveSpace,
+};
 use shinglefs_protocol::segment::{Segment, SegmentLayout, Stream};
 use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::version::PROTOCOL_VERSION_10;
@@ -45,6 +49,8 @@ use open_segment::Condition;
 use pool::Pool;
 pub use task::{FenceTask, OpenTask, ResumeTask, Task};
 
+/// A request is answered within this time, which is below the timeout after which its sender resends it.
+const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
 /// While a shard lacks open-zone slots, each shard closes one segment per heartbeat.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 /// A shard gives up its open segments without live bytes once a writer of another has waited this long.
@@ -135,6 +141,17 @@ impl Allocator {
         let stripe = (self.pools.values()).find_map(|pool| pool.segments.find_grant(request.id));
         self.change_pool(request.stream, |pool, context| {
             pool.add_waiter(request, requester, stripe, reply, context);
+        });
+    }
+
+    pub fn request_admission(
+        &mut self,
+        request: AdmitStripe,
+        requester: Requester,
+        reply: Reply<bool>,
+    ) {
+        self.change_pool(request.stream, |pool, context| {
+            (pool.admissions).add_waiter(request, requester, reply, context.now);
         });
     }
 

@@ -233,6 +233,7 @@ impl OpenSegment {
             epoch: self.epoch,
             address,
             has_waited_for_space: false,
+            needs_admission: None,
         }
     }
 

@@ -1,6 +1,6 @@
 //! Serves the requests of one stream by user and in arrival order, and opens segments as their backlog requires.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use shinglefs_placement::{PlacementRequest, Purpose};
@@ -16,18 +16,15 @@ use shinglefs_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::headroom::{
-    THROTTLED_STRIPE_INTERVAL, can_restore_headroom, compute_headroom, find_sustained_bytes,
-};
+use crate::admission::AdmissionQueue;
+use crate::headroom::{Headrooms, find_sustained_bytes, needs_admission};
 use crate::open_segment::{Condition, OpenSegment, Phase};
 use crate::reservations::Reservations;
 use crate::segment_set::{SegmentSet, compute_backlog_cell_count};
 use crate::user_turns::{Turn, UserTurns};
 use crate::waiter::Waiter;
-use crate::{Context, Reply, ShardTables};
+use crate::{Context, MAX_HOLD_DURATION, Reply, ShardTables};
 
-/// A request is answered within this time, which is below the timeout after which its sender resends it.
-const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
 /// A shard whose writers have waited this much longer gets the next writable segment first.
 const PRIORITY_MARGIN: Duration = Duration::from_millis(1500);
 /// Only repeated requests and reservations are retired, so this outlasts any retransmission.
@@ -69,8 +66,7 @@ pub(crate) struct Pool {
     /// The longest wait first.
     waiters: VecDeque<Waiter>,
     turns: UserTurns,
-    /// When the next throttled waiter may get a stripe.
-    throttle_end_time: Option<Instant>,
+    pub admissions: AdmissionQueue,
     /// Why no segment can be opened for requests that have none.
     refusal: Option<String>,
     /// Whether no healthy segment has space or can be opened.
@@ -88,7 +84,7 @@ impl Pool {
             retired_ids: RetiredIds::default(),
             waiters: VecDeque::new(),
             turns: UserTurns::default(),
-            throttle_end_time: None,
+            admissions: AdmissionQueue::default(),
             refusal: None,
             lacks_healthy_segment: false,
             has_lender: false,
@@ -96,14 +92,7 @@ impl Pool {
     }
 
     pub fn get_longest_wait(&self, now: Instant) -> Duration {
-        let mut longest_wait = Duration::ZERO;
-        for waiter in &self.waiters {
-            if waiter.get_wait_duration(now) <= longest_wait {
-                break;
-            }
-            longest_wait = longest_wait.max(waiter.get_unthrottled_wait(now));
-        }
-        longest_wait
+        (self.waiters.front()).map_or(Duration::ZERO, |waiter| waiter.get_wait_duration(now))
     }
 
     /// `granted_stripe` is the answer to an earlier copy of `request`.
@@ -143,7 +132,6 @@ impl Pool {
                 arrival_time: now,
                 has_lacked_space: false,
                 headroom_count: 0,
-                release_time: None,
                 reply,
             },
         );
@@ -170,9 +158,7 @@ impl Pool {
         let now = context.now;
         report.lacks_open_zones |= self.refusal.is_some() && context.placer.lacks_open_zones();
         if self.refusal.is_some() && self.is_foreground() {
-            report.waiting_request_count += (self.waiters.iter())
-                .filter(|waiter| waiter.is_released(now))
-                .count() as u64;
+            report.waiting_request_count += self.waiters.len() as u64;
             report.longest_wait = report.longest_wait.max(self.get_longest_wait(now));
         }
     }
@@ -183,7 +169,7 @@ impl Pool {
 
     /// Opens segments and answers requests until neither is possible.
     pub fn dispatch_requests(&mut self, context: &mut Context) {
-        self.update_headrooms(context);
+        self.apply_headrooms(context);
         loop {
             let worst = self.open_segments(context);
             self.lacks_healthy_segment = worst != Condition::Healthy;
@@ -216,7 +202,7 @@ impl Pool {
                 // Without any segment of its own, a slow drive is better than none.
                 let is_last_resort = self.refusal.is_some()
                     && !waiter.is_hedge()
-                    && waiter.get_unthrottled_wait(context.now)
+                    && waiter.get_wait_duration(context.now)
                         >= context.placer.get_last_resort_delay();
                 is_last_resort.then(|| {
                     lender.lend_stripe(&waiter.request, Condition::Impaired, tables, context)
@@ -232,7 +218,7 @@ impl Pool {
     fn select_borrower(&self, context: &Context) -> Option<usize> {
         let sharing_delay = context.placer.get_sharing_delay();
         let can_borrow = |waiter: &&Waiter| {
-            waiter.get_unthrottled_wait(context.now) >= sharing_delay && waiter.is_admitted(context)
+            waiter.get_wait_duration(context.now) >= sharing_delay && waiter.is_admitted(context)
         };
         let turn = self.choose_turn(self.waiters.iter().filter(can_borrow), context);
         (self.waiters.iter())
@@ -261,51 +247,33 @@ impl Pool {
         {
             (context.paced_demand).record_grant(requester.uid, length_bytes);
         }
-        if waiter.is_throttled(context) {
-            let stripe_bytes = context.placer.map.parameters.max_stripe_payload_bytes();
-            let interval =
-                THROTTLED_STRIPE_INTERVAL.mul_f64(length_bytes as f64 / stripe_bytes as f64);
-            self.throttle_end_time = Some(now + interval);
-            self.update_headrooms(context);
-        }
+        let needs_admission = (waiter.find_sustained_user(context))
+            .is_some_and(|(uid, _)| needs_admission(uid, context));
         let _ = waiter.reply.send(Ok(GrantedStripe {
             has_waited_for_space: waiter.has_lacked_space,
+            needs_admission: needs_admission.then_some(true),
             ..stripe
         }));
     }
 
-    /// Sets the `headroom_count` and the `release_time` of each waiter.
-    fn update_headrooms(&mut self, context: &Context) {
-        let (placer, mut sessions) = (&context.placer, BTreeMap::<u32, BTreeSet<_>>::new());
-        if can_restore_headroom(placer) {
-            for waiter in &self.waiters {
-                if let Some((uid, _)) = waiter.find_sustained_user(context) {
-                    (sessions.entry(uid).or_default()).insert(waiter.request.session);
-                }
-            }
-        }
-        let users = BTreeMap::from_iter(sessions.into_iter().map(|(uid, sessions)| {
-            let paced_bytes = context.paced_demand.sum_other_users(uid, placer);
-            (uid, (sessions.len() as u64, paced_bytes))
-        }));
+    /// Sets the `headroom_count` of each waiter, and answers the requests for admission.
+    fn apply_headrooms(&mut self, context: &Context) {
+        let grants = self.waiters.iter().filter_map(|waiter| {
+            Some((
+                waiter.find_sustained_user(context)?.0,
+                waiter.request.session,
+            ))
+        });
+        let admissions = (self.admissions.waiters.iter())
+            .map(|waiter| (waiter.requester.uid, waiter.request.session));
+        let headrooms = Headrooms::new(grants.chain(admissions), context);
         for waiter in &mut self.waiters {
-            let headroom_count = waiter
-                .find_sustained_user(context)
-                .and_then(|(uid, bytes)| {
-                    let &(mount_count, paced_bytes) = users.get(&uid)?;
-                    Some(compute_headroom(
-                        bytes.saturating_mul(mount_count),
-                        paced_bytes,
-                        placer,
-                    ))
+            waiter.headroom_count = (waiter.find_sustained_user(context))
+                .map_or(0, |(uid, bytes)| {
+                    headrooms.compute_count(uid, bytes, context)
                 });
-            waiter.headroom_count = headroom_count.unwrap_or(0);
-            waiter.release_time = match self.throttle_end_time {
-                Some(time) if waiter.is_throttled(context) => Some(time),
-                Some(time) if waiter.headroom_count > 0 => Some(time.min(context.now)),
-                _ => None,
-            };
         }
+        self.admissions.answer_waiters(&headrooms, context);
     }
 
     /// Lists the segments whose tails the mounts of other streams may use.
@@ -568,14 +536,7 @@ impl Pool {
     /// Returns the error for a `waiter` that must not wait any longer.
     fn find_timeout(&self, waiter: &Waiter, context: &Context) -> Option<Error> {
         (context.now >= waiter.arrival_time + MAX_HOLD_DURATION).then(|| {
-            let reason = match &self.refusal {
-                Some(refusal) => refusal.clone(),
-                None if waiter.is_throttled(context) => format!(
-                    "{} segments are writable, and a sustained writer must leave {} to other users",
-                    context.placer.usage.writable_segment_count, waiter.headroom_count
-                ),
-                None => BUSY_DRIVES_REASON.to_owned(),
-            };
+            let reason = (self.refusal.as_deref().unwrap_or(BUSY_DRIVES_REASON)).to_owned();
             Error::NoWritableSegment { reason }
         })
     }

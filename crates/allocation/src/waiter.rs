@@ -16,10 +16,9 @@ pub(crate) struct Waiter {
     pub requester: Option<Requester>,
     pub arrival_time: Instant,
     pub has_lacked_space: bool,
-    /// The segments that it must leave writable; see [`crate::headroom`].
+    /// No segment is opened only for its throughput while at most this many are writable; see
+    /// [`crate::headroom`].
     pub headroom_count: u64,
-    /// The time from which a request with a headroom may be granted.
-    pub release_time: Option<Instant>,
     pub reply: Reply<GrantedStripe>,
 }
 
@@ -30,24 +29,8 @@ impl Waiter {
             .saturating_add(now - self.arrival_time)
     }
 
-    /// Excludes the time before `release_time`. Throttling is no lack of segments, so it must neither
-    /// permit a last resort nor give priority over other streams and shards.
-    pub fn get_unthrottled_wait(&self, now: Instant) -> Duration {
-        let limit = self.release_time.map_or(Duration::MAX, |time| now - time);
-        self.get_wait_duration(now).min(limit)
-    }
-
-    pub fn is_released(&self, now: Instant) -> bool {
-        self.release_time.is_none_or(|time| time <= now)
-    }
-
-    pub fn is_throttled(&self, context: &Context) -> bool {
-        context.placer.usage.writable_segment_count < self.headroom_count
-    }
-
     pub fn is_admitted(&self, context: &Context) -> bool {
-        self.is_released(context.now)
-            && self.get_wait_duration(context.now) >= compute_delay(&self.request, &context.placer)
+        self.get_wait_duration(context.now) >= compute_delay(&self.request, &context.placer)
     }
 
     pub fn is_hedge(&self) -> bool {
@@ -71,7 +54,7 @@ impl Waiter {
     /// Returns the turn in which it is served, or `None` if it is served in any.
     pub fn find_turn(&self, context: &Context) -> Option<Turn> {
         let needs_turn = context.placer.usage.is_below_lower_watermark()
-            || self.get_unthrottled_wait(context.now) < MAX_TURN_WAIT;
+            || self.get_wait_duration(context.now) < MAX_TURN_WAIT;
         let user = self.find_user(context)?;
         (needs_turn && !self.is_hedge()).then_some(user.turn)
     }

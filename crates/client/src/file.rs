@@ -294,6 +294,10 @@ impl File {
             .rate_limiter()
             .try_admit_call(data.len() as u64))
         .ok()?;
+        let writer = self.inode.client.state.pipeline.writer();
+        if !writer.try_admit_write(self.inode.id.shard(), data.len() as u64) {
+            return None;
+        }
         self.buffer.try_write(position, data)
     }
 
@@ -512,7 +516,7 @@ impl File {
         self.inode.take_store_credit(parts).await
     }
 
-    /// Waits for the rate limit. Fails if a lock has been lost.
+    /// Waits for the rate limit, and for the admission of a sustained writer. Fails if a lock has been lost.
     async fn admit_call(&self, position: WritePosition, length_bytes: u64) -> Result<()> {
         self.inode.client.balance_buffers();
         self.check_write(position, length_bytes)?;
@@ -520,6 +524,10 @@ impl File {
             .client
             .rate_limiter()
             .admit_call(length_bytes)
+            .await;
+        let writer = self.inode.client.state.pipeline.writer();
+        writer
+            .admit_write(self.inode.id.shard(), length_bytes)
             .await;
         self.inode.confirm_locks().await
     }

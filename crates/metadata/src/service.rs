@@ -267,6 +267,7 @@ impl MetadataService {
         self.add_mutation(router, LockService::set_lock);
         self.add_mutation(router, SealService::change_seals);
 
+        self.add_route(router, AllocationService::admit_stripe);
         self.add_route(router, AllocationService::grant_stripe);
         self.add_route(router, AllocationService::report_grants);
         self.add_route(router, ReadService::get_segment);

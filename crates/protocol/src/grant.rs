@@ -41,7 +41,7 @@ pub struct GrantStripe {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct BurstSize {
-    /// What the writer has sent to the stream, on any shard, since its last pause.
+    /// What the mount has sent to the stream for this user, on any shard, since its last pause.
     pub sent_bytes: u64,
     /// Its stripes that wait for this shard at the same time, this one included.
     pub unsent_bytes: u64,
@@ -65,6 +65,9 @@ pub struct GrantedStripe {
     pub address: StripeAddress,
     /// Whether the request has waited for the cleaner.
     pub has_waited_for_space: bool,
+    /// Whether the requester's further writes need [`AdmitStripe`]. Since protocol version 10.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub needs_admission: Option<bool>,
 }
 
 impl GrantedStripe {
@@ -113,8 +116,24 @@ pub struct ReserveSpace {
     pub victim_drives: Vec<DriveId>,
 }
 
+/// Waits until the mount may accept one more stripe of its requester's bytes. Returns whether the stripe
+/// after that needs this request too. Since protocol version 10.
+///
+/// Fails with `Error::NoWritableSegment` if it must be repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdmitStripe {
+    pub shard: ShardId,
+    pub stream: Stream,
+    pub session: SessionId,
+    /// See [`BurstSize::sent_bytes`].
+    pub sent_bytes: u64,
+    /// How long earlier requests for this stripe have waited.
+    pub wait_duration: Duration,
+}
+
 define_queries! {
     500: GrantStripe => GrantedStripe, Client, |request| request.shard;
     501: ReportGrants => (), Client, |request| request.shard;
     510: ReserveSpace => u8, Node, |request| request.shard;
+    511: AdmitStripe => bool, Client, |request| request.shard;
 }

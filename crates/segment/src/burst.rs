@@ -9,7 +9,7 @@ use tokio::time::Instant;
 /// Longer than any gap between the full stripes of a writer that has a backlog.
 const PAUSE_DURATION: Duration = Duration::from_millis(500);
 
-/// The writes of one stream since its last pause.
+/// The writes of one user to one stream since their last pause.
 #[derive(Clone, Copy)]
 pub(crate) struct Burst {
     pub(crate) start_time: Instant,
@@ -51,6 +51,13 @@ impl BurstMeter {
             pause_duration: PAUSE_DURATION.mul_f64(fraction),
         };
         (previous, guard)
+    }
+
+    /// Returns the burst so far. A wait for admission is no pause, so the guard counts as a full stripe.
+    pub(crate) fn start_wait(&self) -> (Burst, BurstGuard) {
+        let (burst, mut guard) = self.start_write(0, 1);
+        guard.pause_duration = PAUSE_DURATION;
+        (burst, guard)
     }
 }
 

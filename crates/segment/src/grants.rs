@@ -6,8 +6,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shinglefs_protocol::activity::WaitCause;
 use shinglefs_protocol::grant::{
-    BUSY_DRIVES_REASON, BurstSize, GrantEvent, GrantId, GrantStripe, GrantedStripe, Lag,
-    ReportGrants, ReserveSpace,
+    AdmitStripe, BUSY_DRIVES_REASON, BurstSize, GrantEvent, GrantId, GrantStripe, GrantedStripe,
+    Lag, ReportGrants, ReserveSpace,
 };
 use shinglefs_protocol::segment::{SegmentLease, Stream};
 use shinglefs_protocol::{DriveId, Error, Result, SessionId, ShardId};
@@ -29,8 +29,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(crate) struct GrantClient {
     sessions: Sessions,
     waits: WaitLog,
-    shard: ShardId,
-    stream: Stream,
+    pub(crate) shard: ShardId,
+    pub(crate) stream: Stream,
     /// Guards are also dropped on threads outside the runtime.
     runtime: Handle,
     state: Mutex<State>,
@@ -164,6 +164,30 @@ impl GrantClient {
             );
         }
         Err(error)
+    }
+
+    /// Repeats [`AdmitStripe`] while it is refused for space, and returns its response.
+    pub(crate) async fn request_admission(&self, sent_bytes: u64) -> bool {
+        let (Self { shard, stream, .. }, start_time) = (self, Instant::now());
+        let _wait = self.waits.begin_wait(*shard, WaitCause::Space);
+        loop {
+            let request = AdmitStripe {
+                shard: *shard,
+                stream: *stream,
+                session: self.sessions.wait_for_session(*shard).await,
+                sent_bytes,
+                wait_duration: start_time.elapsed(),
+            };
+            match self.sessions.cluster().call_shard(&request).await {
+                Ok(needs_admission) => return needs_admission,
+                Err(Error::NoWritableSegment { .. }) => {}
+                // The next grant says whether the user still needs it.
+                Err(error) => {
+                    tracing::debug!(%shard, %error, "cannot request admission");
+                    return false;
+                }
+            }
+        }
     }
 
     /// Later stripes are taken from the reservation.

@@ -5,6 +5,7 @@
 //! - A granted stripe is appended at once and with one content, or is reported as failed (I6).
 //! - A read returns only bytes that passed their writer's hash (I9).
 
+mod admission;
 mod append;
 mod burst;
 mod copied_blocks;
@@ -20,6 +21,7 @@ mod suspects;
 mod writer;
 mod written;
 
+pub use admission::AdmissionSuspension;
 pub use grants::Reservation;
 pub use neighbors::NeighborReader;
 pub use reader::SegmentReader;

@@ -20,6 +20,7 @@ use shinglefs_session::Sessions;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 
+use crate::admission::{AdmissionSuspension, Allowances};
 use crate::append::{AppendPermits, Lateness, append_stripe};
 use crate::burst::BurstMeter;
 use crate::drive_caller::DriveCaller;
@@ -57,7 +58,9 @@ struct Inner {
     sessions: Sessions,
     drives: Arc<DriveCaller>,
     parameters: ClusterParameters,
-    bursts: Mutex<BTreeMap<Stream, BurstMeter>>,
+    /// By user id and stream.
+    bursts: Mutex<BTreeMap<(Option<u32>, Stream), BurstMeter>>,
+    allowances: Arc<Allowances>,
     hedge_budget: HedgeBudget,
     waits: WaitLog,
     /// The moving average of the appends that were not hedged. Busy drives differ by about as much.
@@ -86,6 +89,7 @@ impl SegmentWriter {
             drives: reader.drives.clone(),
             parameters: sessions.cluster().get_map().parameters,
             bursts: Mutex::default(),
+            allowances: Arc::default(),
             waits: sessions.waits().clone(),
             sessions,
             hedge_budget: HedgeBudget::new(HEDGES_PER_STRIPE, MAX_HEDGE_BURST),
@@ -140,9 +144,8 @@ impl SegmentWriter {
     ) -> Result<Vec<WrittenPiece>> {
         let (grants, send_permits) = self.get_stream(shard, stream);
         let (length_bytes, parameters) = (count_bytes(&pieces), self.0.parameters);
-        let meter = self.0.bursts.lock().entry(stream).or_default().clone();
-        let (burst, _burst_guard) =
-            meter.start_write(length_bytes, parameters.max_stripe_payload_bytes());
+        let (burst, _burst_guard) = (self.get_burst_meter(stream))
+            .start_write(length_bytes, parameters.max_stripe_payload_bytes());
         let is_sustained = burst.start_time.elapsed() > MAX_PRIORITY_DURATION
             && burst.length_bytes > parameters.max_segment_payload_bytes();
         let write = Write {
@@ -185,6 +188,47 @@ impl SegmentWriter {
         grants
             .reserve_space(length_bytes, min_column_count, wait_duration, victim_drives)
             .await
+    }
+
+    /// Waits until the current requester may add `length_bytes` to the mount's buffer for `shard`.
+    pub async fn admit_write(&self, shard: ShardId, length_bytes: u64) {
+        let request_stripe = |stream| self.request_admission(shard, stream);
+        (self
+            .0
+            .allowances
+            .admit_write(shard, length_bytes, request_stripe))
+        .await;
+    }
+
+    /// Like [`Self::admit_write`]. Returns `false`, and does nothing, if that would wait.
+    pub fn try_admit_write(&self, shard: ShardId, length_bytes: u64) -> bool {
+        self.0.allowances.try_admit_write(shard, length_bytes)
+    }
+
+    pub fn suspend_admission(&self) -> AdmissionSuspension {
+        self.0.allowances.suspend_admission()
+    }
+
+    async fn request_admission(&self, shard: ShardId, stream: Stream) -> Option<usize> {
+        let (burst, _burst_guard) = self.get_burst_meter(stream).start_wait();
+        if burst.length_bytes < self.0.parameters.max_segment_payload_bytes() {
+            return None;
+        }
+        // Accepted bytes take the headroom, so few of them may be without a grant.
+        self.wait_for_queued_stripes(shard, stream).await;
+        let (grants, _) = self.get_stream(shard, stream);
+        (grants.request_admission(burst.length_bytes).await)
+            .then(|| self.0.parameters.max_stripe_payload_bytes())
+    }
+
+    fn get_burst_meter(&self, stream: Stream) -> BurstMeter {
+        let uid = shinglefs_rpc::get_requester().map(|requester| requester.uid);
+        self.0
+            .bursts
+            .lock()
+            .entry((uid, stream))
+            .or_default()
+            .clone()
     }
 
     /// Waits until each stripe of `stream` that is queued now is being sent.
@@ -346,6 +390,7 @@ impl<'a> Write<'a> {
             ..
         } = self;
         let (grants, drives) = (self.grants.clone(), self.writer.drives.clone());
+        let allowances = self.writer.allowances.clone();
         let ((capacity_sender, capacity), (late_sender, late)) =
             (oneshot::channel(), oneshot::channel());
         let min_lag = match class {
@@ -364,6 +409,9 @@ impl<'a> Write<'a> {
                     is_abandoned,
                 )
                 .await;
+            if (grant.as_ref()).is_ok_and(|guard| guard.stripe.needs_admission == Some(true)) {
+                allowances.require_admission(grants.shard, grants.stream);
+            }
             let capacity_bytes =
                 (grant.as_ref().map(|guard| guard.stripe.capacity_bytes())).map_err(Clone::clone);
             let _ = capacity_sender.send(capacity_bytes.clone());

@@ -14,7 +14,9 @@ use shinglefs_protocol::cluster::{
     PlaceColumn, ShardReport,
 };
 use shinglefs_protocol::drive::{ColumnLocation, DriveReport};
-use shinglefs_protocol::grant::{GrantEvent, GrantId, GrantStripe, GrantedStripe, ReserveSpace};
+use shinglefs_protocol::grant::{
+    AdmitStripe, GrantEvent, GrantId, GrantStripe, GrantedStripe, ReserveSpace,
+};
 use shinglefs_protocol::segment::{Lifetime, Segment, SegmentLayout, SegmentState, Stream};
 use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::{
@@ -259,6 +261,17 @@ impl Model {
     ) -> Pending {
         let (reply, receiver) = oneshot::channel();
         self.allocator.request_stripe(request, requester, reply);
+        self.run_tasks();
+        receiver
+    }
+
+    pub fn send_admission(
+        &mut self,
+        request: AdmitStripe,
+        requester: Requester,
+    ) -> oneshot::Receiver<Result<bool>> {
+        let (reply, receiver) = oneshot::channel();
+        self.allocator.request_admission(request, requester, reply);
         self.run_tasks();
         receiver
     }

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shinglefs_protocol::grant::{BurstSize, GrantEvent, GrantId, GrantStripe};
+use shinglefs_protocol::grant::{AdmitStripe, BurstSize, GrantEvent, GrantId, GrantStripe};
 use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::version::PROTOCOL_VERSION_10;
+use shinglefs_protocol::{SessionId, ShardId};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::model::Pending;
@@ -19,7 +21,8 @@ const TICKS_PER_SECOND: u64 = 10;
 const JOB: Requester = Requester::with_default_weight(1000);
 const COMPETITOR: Requester = Requester::with_default_weight(1001);
 
-/// Like a real mount, it repeats a refused request with its whole wait.
+/// Like a real mount, it repeats a refused request with its whole wait, and asks for admission before each
+/// further stripe once a grant says so.
 struct Mount {
     requester: Requester,
     unsent_count: u64,
@@ -27,6 +30,38 @@ struct Mount {
     burst_count: u64,
     granted_count: u64,
     requests: Vec<(GrantStripe, Instant, Pending)>,
+    needs_admission: bool,
+    /// With the start of its wait.
+    admission: Option<(Instant, oneshot::Receiver<shinglefs_protocol::Result<bool>>)>,
+}
+
+impl Mount {
+    /// Returns whether it may accept one more stripe.
+    fn poll_admission(&mut self, model: &mut Model, session: u64) -> bool {
+        while self.needs_admission {
+            let mut start_time = model.now;
+            if let Some((time, pending)) = &mut self.admission {
+                match pending.try_recv() {
+                    Ok(Ok(needs_admission)) => {
+                        (self.needs_admission, self.admission) = (needs_admission, None);
+                        break;
+                    }
+                    Ok(Err(_)) => start_time = *time,
+                    Err(_) => return false,
+                }
+            }
+            let request = AdmitStripe {
+                shard: ShardId::ROOT,
+                stream: BULK,
+                session: SessionId(session),
+                sent_bytes: self.burst_count
+                    * model.map.parameters.max_stripe_payload_bytes() as u64,
+                wait_duration: model.now - start_time,
+            };
+            self.admission = Some((start_time, model.send_admission(request, self.requester)));
+        }
+        true
+    }
 }
 
 struct Cluster {
@@ -62,6 +97,8 @@ impl Cluster {
             burst_count: 0,
             granted_count: 0,
             requests: Vec::new(),
+            needs_admission: false,
+            admission: None,
         }));
         self.mounts.len() - count..self.mounts.len()
     }
@@ -98,7 +135,8 @@ impl Cluster {
         for (session, mount) in (0..).zip(&mut self.mounts) {
             mount.requests.retain_mut(|(request, start_time, pending)| {
                 match pending.try_recv() {
-                    Ok(Ok(_)) => {
+                    Ok(Ok(stripe)) => {
+                        mount.needs_admission |= stripe.needs_admission == Some(true);
                         mount.granted_count += 1;
                         self.appends.push(request.id);
                         return false;
@@ -111,7 +149,10 @@ impl Cluster {
                 }
                 true
             });
-            while mount.unsent_count > 0 && mount.requests.len() < REQUESTS_PER_MOUNT {
+            while mount.unsent_count > 0
+                && mount.requests.len() < REQUESTS_PER_MOUNT
+                && mount.poll_admission(model, session)
+            {
                 let request = GrantStripe {
                     burst: BurstSize {
                         sent_bytes: mount.burst_count * stripe_bytes,
@@ -198,17 +239,25 @@ fn throttled_mounts_share_a_minimum_rate_and_report_no_wait() {
         let competitor = cluster.add_sustained_mounts(COMPETITOR, generator.random_range(1..=6));
         (cluster.mounts.iter_mut()).for_each(|mount| mount.burst_count = 1000);
         set_available_zones(&mut cluster.model, 0..40, 1);
+        // The stripes that the mounts have accepted before are not throttled.
+        cluster.run_for(2);
+        let initial_count = cluster.count_grants(&competitor);
+        assert!(initial_count >= (competitor.len() * REQUESTS_PER_MOUNT) as u64);
+        (cluster.mounts.iter_mut()).for_each(|mount| mount.granted_count = 0);
         for _ in 0..60 * TICKS_PER_SECOND {
             cluster.run_tick();
             assert_eq!(
                 cluster.model.allocator.get_report().waiting_request_count,
                 0
             );
+            let requests = cluster.mounts.iter().flat_map(|mount| &mount.requests);
+            let start_time = requests.map(|request| request.1).min();
+            assert!(start_time.is_none_or(|time| cluster.model.now - time <= SECOND));
         }
         let count = cluster.count_grants(&competitor);
         assert!((59..=61).contains(&count), "{count} stripes");
         assert!((cluster.mounts.iter()).all(|mount| mount.granted_count >= 4));
-        // The time before its release gives a request no priority, and no last resort.
+        // The time before its admission gives a request no priority, and no last resort.
         set_available_zones(&mut cluster.model, 0..40, 0);
         while cluster.model.allocator.get_report().waiting_request_count == 0 {
             cluster.run_tick();
@@ -266,6 +315,20 @@ fn paced_burst_gets_most_freed_segments_beside_sustained_writers_of_its_user() {
             "{tick_count} ticks"
         );
     });
+}
+
+#[test]
+fn grant_asks_for_admission_from_protocol_version_10() {
+    for version in [9, 10] {
+        let mut cluster = Cluster::new(0, u64::MAX);
+        (cluster.model).change_map(|map| map.active_protocol_version = version);
+        cluster.report_remote_job(100);
+        cluster.add_sustained_mounts(COMPETITOR, 1);
+        cluster.mounts[0].burst_count = 1000;
+        set_available_zones(&mut cluster.model, 0..40, 1);
+        cluster.run_for(2);
+        assert_eq!(cluster.mounts[0].needs_admission, version == 10);
+    }
 }
 
 #[test]

@@ -66,6 +66,11 @@ impl Client {
         self.state.pipeline.records()
     }
 
+    /// Lets the writes of throttled users proceed while the result exists.
+    pub fn suspend_admission(&self) -> shinglefs_segment::AdmissionSuspension {
+        self.state.pipeline.writer().suspend_admission()
+    }
+
     /// Waits until each earlier write is committed or dropped. Unlike a flush, it reports no error.
     pub async fn wait_for_all_commits(&self) {
         let inodes = self.list_writable_inodes();

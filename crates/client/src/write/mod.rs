@@ -182,6 +182,10 @@ impl WritePipeline {
         FileBuffer::new(shard, inode, u64::MAX)
     }
 
+    pub(crate) fn writer(&self) -> &SegmentWriter {
+        &self.context.writer
+    }
+
     pub(crate) fn waits(&self) -> &WaitLog {
         self.context.writer.waits()
     }

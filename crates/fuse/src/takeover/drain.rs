@@ -68,6 +68,8 @@ async fn run_steps(services: &Arc<Services>, step: &mut &'static str) -> io::Res
     let mut attempt_timeout = MIN_ATTEMPT_TIMEOUT;
     loop {
         let attempt = async {
+            // A throttled write can wait for longer than any attempt.
+            let _suspension = client.suspend_admission();
             end_appends(services).await;
             stop_changes(services).await;
             stop_stores(services).await
@@ -104,6 +106,7 @@ async fn run_steps(services: &Arc<Services>, step: &mut &'static str) -> io::Res
 
 /// Moves all stores into the write buffer, for a worker that is about to end and so needs no cached page.
 pub async fn collect_final_stores(services: &Services) -> RequestResult<()> {
+    let _suspension = services.client.suspend_admission();
     let files = services.publisher.list_mapped_files();
     // An invalidation needs no loopback call. But it can wait for a locked page, which a write-back skips.
     if files.len() > MAX_WRITE_BACK_COUNT {

@@ -9,7 +9,9 @@ use parking_lot::Mutex;
 use shinglefs_allocation::{Allocator, FenceTask, OpenTask, Reply, ResumeTask, Task};
 use shinglefs_protocol::cluster::AllocationReport;
 use shinglefs_protocol::drive::{BindNodeZone, FenceZone, FinishZone};
-use shinglefs_protocol::grant::{GrantStripe, GrantedStripe, ReportGrants, ReserveSpace};
+use shinglefs_protocol::grant::{
+    AdmitStripe, GrantStripe, GrantedStripe, ReportGrants, ReserveSpace,
+};
 use shinglefs_protocol::maintenance::SealSegment;
 use shinglefs_protocol::segment::{SegmentLayout, SegmentState};
 use shinglefs_protocol::{DriveId, Error, Result, SegmentId, SessionId};
@@ -153,6 +155,16 @@ impl AllocationService {
         let requester = shinglefs_rpc::get_requester();
         self.queue_request(request.session, move |allocator, reply| {
             allocator.request_stripe(request, requester, reply)
+        })
+        .await
+    }
+
+    pub async fn admit_stripe(self: Arc<Self>, request: AdmitStripe) -> Result<bool> {
+        let Some(requester) = shinglefs_rpc::get_requester() else {
+            return Ok(false);
+        };
+        self.queue_request(request.session, move |allocator, reply| {
+            allocator.request_admission(request, requester, reply)
         })
         .await
     }

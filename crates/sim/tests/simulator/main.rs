@@ -48,6 +48,7 @@ mod status;
 mod step_crashes;
 mod stored_cluster;
 mod stranded_zones;
+mod throttled_writers;
 mod trash;
 mod waits;
 mod write_budget;

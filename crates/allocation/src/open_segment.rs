@@ -59,6 +59,24 @@ pub(crate) enum Condition {
     Unavailable,
 }
 
+/// The expected time until the drives of a segment begin its backlog.
+#[derive(Clone, Copy)]
+struct StartDelay {
+    estimate_time: Instant,
+    duration: Duration,
+    /// The drives' time for a block, from which `duration` was computed.
+    block_duration: Duration,
+}
+
+impl StartDelay {
+    /// The delay shrinks with `block_duration`, so that the cost of stalled drives does not outlast
+    /// their stall (K904).
+    fn compute_end_time(&self, block_duration: Duration) -> Instant {
+        let ratio = block_duration.div_duration_f64(self.block_duration);
+        self.estimate_time + self.duration.mul_f64(ratio.min(1.0))
+    }
+}
+
 pub(crate) struct OpenSegment {
     pub layout: SegmentLayout,
     pub epoch: LeaseEpoch,
@@ -82,8 +100,7 @@ pub(crate) struct OpenSegment {
     min_seal_time: Instant,
     /// When the backlog last fell or was empty.
     progress_time: Instant,
-    /// Its drives are not expected to begin its backlog before this time.
-    start_time: Instant,
+    start_delay: Option<StartDelay>,
     /// When the segment was last available and writable.
     writable_time: Instant,
     /// A version of the map in which no column is unavailable.
@@ -112,7 +129,7 @@ impl OpenSegment {
             open_time: now,
             min_seal_time: now,
             progress_time: now,
-            start_time: now,
+            start_delay: None,
             writable_time: now,
             healthy_map_version: None,
             start_ids: None,
@@ -143,15 +160,23 @@ impl OpenSegment {
     pub fn estimate_drain_duration(&self, block_duration: Duration, context: &Context) -> Duration {
         let cell_block_count = context.placer.map.parameters.max_cell_block_count();
         let batch_block_count = self.get_backlog().min(BATCH_CELL_COUNT * cell_block_count);
-        let batch_end_time =
-            self.progress_time.max(self.start_time) + block_duration * batch_block_count;
+        let start_time = self.start_delay.map_or(self.progress_time, |delay| {
+            self.progress_time.max(delay.compute_end_time(block_duration))
+        });
+        let batch_end_time = start_time + block_duration * batch_block_count;
         batch_end_time.saturating_duration_since(context.now)
             + block_duration * (self.get_backlog() - batch_block_count)
     }
 
-    /// Records that the drives cannot begin the backlog before `time`.
-    pub fn postpone_start(&mut self, time: Instant) {
-        self.start_time = self.start_time.max(time);
+    /// Records that drives with `block_duration` cannot begin the backlog before `time`.
+    pub fn postpone_start(&mut self, time: Instant, block_duration: Duration, now: Instant) {
+        if (self.start_delay).is_none_or(|delay| delay.compute_end_time(block_duration) < time) {
+            self.start_delay = Some(StartDelay {
+                estimate_time: now,
+                duration: time - now,
+                block_duration,
+            });
+        }
     }
 
     pub fn get_free_bytes(&self, parameters: &ClusterParameters) -> u64 {

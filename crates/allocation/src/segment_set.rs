@@ -175,7 +175,7 @@ impl SegmentSet {
             let segment = self.segments.get_mut(id).expect("the segment is active");
             let times = (segment.layout.list_drives()).filter_map(|drive| start_times.get(&drive));
             if let Some(&time) = times.max() {
-                segment.postpone_start(time);
+                segment.postpone_start(time, block_duration, context.now);
             }
         }
     }
@@ -411,8 +411,8 @@ impl SegmentSet {
         let parameters = &context.placer.map.parameters;
         let stripe = self.change_segment(id, |segment| {
             if segment.get_backlog() == 0 {
-                let start_duration = estimate_write_duration(START_CELL_COUNT, context);
-                segment.postpone_start(context.now + start_duration);
+                let time = context.now + estimate_write_duration(START_CELL_COUNT, context);
+                segment.postpone_start(time, estimate_block_duration(context), context.now);
             }
             segment.grant_stripe(request.length_bytes, parameters, context.now)
         })?;

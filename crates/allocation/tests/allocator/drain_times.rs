@@ -119,3 +119,34 @@ fn segment_without_reports_takes_at_most_five_cells() {
     let granted_count = (requests.iter().filter(|pending| !pending.is_empty())).count();
     assert_eq!(granted_count, 5);
 }
+
+/// K904: a stalled drive reports the duration of its stall as the time of one block.
+#[test]
+fn grants_resume_when_the_drives_report_their_usual_cost_again() {
+    for seed in 0..20 {
+        let mut generator = ChaCha8Rng::seed_from_u64(seed);
+        let mut model = Model::new(generator.random_range(10..=24), 2, 1000, seed);
+        let set_cost = |model: &mut Model, seconds_per_byte| {
+            (model.reports.iter_mut()).for_each(|report| report.seconds_per_byte = seconds_per_byte);
+            model.advance_time(TICK);
+        };
+        let mut requests = Vec::new();
+        for _ in 0..generator.random_range(1..4) {
+            set_cost(&mut model, 10f64.powf(generator.random_range(-7.0..-2.0)));
+            for _ in 0..generator.random_range(1..200) {
+                let request = model.build_request(BULK, 0);
+                requests.push((request.id, model.send_request(request)));
+            }
+        }
+        set_cost(&mut model, 5e-9);
+        for _ in 0..50 {
+            for (id, _) in requests.extract_if(.., |(_, pending)| !pending.is_empty()) {
+                model.report_event(BULK, id, GrantEvent::Released);
+            }
+            model.advance_time(TICK);
+        }
+        let request = model.build_request(BULK, 0);
+        let result = model.send_request(request).try_recv();
+        assert!(matches!(result, Ok(Ok(_))), "seed {seed}: {result:?}");
+    }
+}

@@ -185,6 +185,16 @@ fn copy_that_has_outgrown_a_full_node_keeps_its_predecessor_and_gets_the_next_zo
     assert_copies_replaced(&mut cluster, &previous_copies);
 }
 
+/// Expected failure, see journal/bugs/K831-metadata-copies-find-no-zone.md.
+#[test]
+#[should_panic(expected = "NoEmptyZone")]
+fn copies_grow_on_a_full_cluster() {
+    let mut cluster = start_cluster(3, ClusterOptions::default());
+    fill_data_drives(&mut cluster);
+    create_links(&mut cluster, "later", 2 * LINK_COUNT);
+    assert_eq!(replace_copies(&mut cluster), Ok(Vec::new()));
+}
+
 #[test]
 fn drain_of_a_holder_ends_beside_a_holder_without_space() {
     let mut cluster = start_cluster(4, ClusterOptions::default());

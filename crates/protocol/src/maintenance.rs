@@ -43,6 +43,10 @@ pub struct RelocateExtents {
     pub shard: ShardId,
     pub leases: Vec<SegmentLease>,
     pub moves: Vec<ExtentMove>,
+    /// Whether a move is skipped if several extents refer to a byte of its `source`. Since protocol
+    /// version 10.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub skips_shared_bytes: Option<bool>,
 }
 
 /// Seals a leased or pooled segment at its committed length.

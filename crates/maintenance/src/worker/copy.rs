@@ -5,7 +5,8 @@
 //!   source. So a crash at any step, or a concurrent overwrite, loses nothing.
 //! - A copy reserves its whole destination first, and commits only at its end. So a copy that fails
 //!   leaves no live byte that would keep the reserve in use (I13).
-//! - A stored byte is copied once, and all extents that refer to it move to that copy.
+//! - A stored byte is copied once, and all extents that refer to it move to that copy. A
+//!   defragmentation knows only its own file, so it moves no byte that has been cloned meanwhile (K674).
 //! - Stripes have the destination's width. Otherwise their padding would make the copy a victim, and
 //!   exceed its reservation. Where destinations may differ in width, the writer cuts the stripes.
 
@@ -59,6 +60,7 @@ struct Copy<'a> {
     shard: ShardId,
     generation: u8,
     class: IoClass,
+    skips_shared_bytes: bool,
 }
 
 /// The data of consecutive extents of a victim, in file order.
@@ -154,7 +156,10 @@ impl Worker {
             page.extents.retain(|extent| !extent.is_lost());
             let extents = select_short_extents(&page.extents, min_bytes);
             let extents = Vec::from_iter(extents.into_iter().map(|extent| (inode, extent)));
-            let copy = self.create_copy(inode.shard(), page.layouts, &extents, 0, IoClass::Clean);
+            let copy = Copy {
+                skips_shared_bytes: true,
+                ..self.create_copy(inode.shard(), page.layouts, &extents, 0, IoClass::Clean)
+            };
             copy.copy_extents(&extents, &mut Destinations::default())
                 .await?;
             offset = page.end_offset;
@@ -181,6 +186,7 @@ impl Worker {
             shard,
             generation,
             class,
+            skips_shared_bytes: false,
         }
     }
 }
@@ -199,7 +205,12 @@ impl Copy<'_> {
         let pieces = self.copy_windows(extents).await?;
         let written = Destinations::from_pieces(&pieces);
         (self.worker)
-            .commit_moves(self.shard, self.references, &written)
+            .commit_moves(
+                self.shard,
+                self.references,
+                &written,
+                self.skips_shared_bytes,
+            )
             .await?;
         tracing::trace!(shard = %self.shard, "copy committed");
         destinations.append_map(written);

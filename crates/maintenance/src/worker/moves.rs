@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use shinglefs_protocol::maintenance::{ExtentMove, ListLiveExtents, RelocateExtents};
 use shinglefs_protocol::segment::{Extent, SegmentLease};
+use shinglefs_protocol::version::PROTOCOL_VERSION_10;
 use shinglefs_protocol::{Error, InodeId, Result, SegmentId, ShardId};
 use shinglefs_segment::WrittenPiece;
 
@@ -34,13 +35,16 @@ impl Destinations {
 }
 
 impl Worker {
-    /// Returns the number of remapped bytes.
+    /// Returns the number of remapped bytes. See [`RelocateExtents::skips_shared_bytes`].
     pub(super) async fn commit_moves(
         &self,
         shard: ShardId,
         references: &[(InodeId, Extent)],
         destinations: &Destinations,
+        skips_shared_bytes: bool,
     ) -> Result<u64> {
+        let is_supported = self.cluster.get_map().active_protocol_version >= PROTOCOL_VERSION_10;
+        let skips_shared_bytes = (skips_shared_bytes && is_supported).then_some(true);
         let mut moves = Vec::new();
         for &(inode, extent) in references {
             for (source, skipped_bytes, &(copy, lease)) in destinations.list_overlaps(extent) {
@@ -71,6 +75,7 @@ impl Worker {
                 shard,
                 leases,
                 moves,
+                skips_shared_bytes,
             });
             remapped_bytes += run_with_timeout(STEP_TIMEOUT, "a relocation", relocation).await?;
         }
@@ -95,7 +100,7 @@ impl Worker {
             }
             let references = Vec::from_iter(page.iter().map(|live| (live.inode, live.extent)));
             has_moved |= self
-                .commit_moves(segment.shard(), &references, destinations)
+                .commit_moves(segment.shard(), &references, destinations, false)
                 .await?
                 > 0;
             after = (references.last()).map(|(inode, extent)| (*inode, extent.file_offset));

@@ -7,6 +7,7 @@ use shinglefs_protocol::clone::{
 };
 use shinglefs_protocol::credit::Account;
 use shinglefs_protocol::file::{FileKind, clear_privilege_bits};
+use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::{FileError, InodeId};
 
 use super::ShardState;
@@ -159,7 +160,11 @@ impl ShardState {
     /// Whether another extent refers to a byte of `inode`.
     pub fn has_shared_bytes(&self, inode: InodeId) -> bool {
         !self.segments.shared_ranges.is_empty()
-            && (self.extents.list_extents(inode, 0..u64::MAX))
-                .any(|extent| self.segments.shared_ranges.count_bytes(&extent, 2) > 0)
+            && (self.extents.list_extents(inode, 0..u64::MAX)).any(|extent| self.is_shared(&extent))
+    }
+
+    /// Whether several extents refer to a byte of `extent`.
+    pub(super) fn is_shared(&self, extent: &Extent) -> bool {
+        self.segments.shared_ranges.count_bytes(extent, 2) > 0
     }
 }

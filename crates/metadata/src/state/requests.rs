@@ -142,7 +142,10 @@ impl ShardState {
                 session,
                 request,
             )?),
-            Change::RelocateExtents(request) => {
+            Change::RelocateExtents(mut request) => {
+                if request.skips_shared_bytes == Some(true) {
+                    (request.moves).retain(|extent_move| !self.is_shared(&extent_move.source));
+                }
                 let remapped_bytes = self.edit_extents().relocate_extents(session, &request)?;
                 let time_ns = context.time.to_nanoseconds().max(0) as u64;
                 for extent_move in &request.moves {

@@ -221,10 +221,6 @@ fn files_that_are_cloned_while_queued_for_defragmentation_stay_shared() {
         futures::future::join_all(clones).await;
     });
     cluster.run_for(Duration::from_secs(20));
-    // The file whose task is running can be stored twice (K674).
     let live_bytes = cluster.run_on_admin(Auditor::check_filesystem).live_bytes as usize;
-    assert!(
-        live_bytes <= (FILE_COUNT + 1) * file_bytes,
-        "live_bytes={live_bytes}"
-    );
+    assert_eq!(live_bytes, FILE_COUNT * file_bytes);
 }

@@ -1,4 +1,3 @@
-# Possible violation: ^live_bytes rose from \d+ to \d+ without a write
 # Bug: K674
 """A clone takes no space, and maintenance keeps shared bytes shared.
 

@@ -79,6 +79,7 @@ impl Model {
                     source,
                     destination,
                 }],
+                skips_shared_bytes: None,
             };
             if self.generator.random_bool(0.9) {
                 (self.shard.mutate::<u64>(Change::RelocateExtents(request))).unwrap();

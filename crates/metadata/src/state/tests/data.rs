@@ -122,6 +122,7 @@ fn writes_holes_and_stale_relocations_match_byte_model() {
                             source,
                             destination,
                         }],
+                        skips_shared_bytes: None,
                     };
                     let bytes = files.get_mut(&inode).unwrap();
                     let mut expected_bytes = 0;

@@ -266,12 +266,28 @@ impl File {
     /// Buffers the mapped `pages` at `offset`. It stalls as [`File::write`] does. If they are refused,
     /// reads still return them, and the flushes of the file report that.
     pub async fn write_pages(&self, write_back: &RangeChange, offset: u64, pages: &[u8]) {
+        let load_pages = || std::future::ready(Ok((pages, ())));
+        let result = self
+            .write_loaded_pages(write_back, offset, load_pages)
+            .await;
+        result.expect("load_pages does not fail");
+    }
+
+    /// Like [`Self::write_pages`]. `load_pages` returns the pages and a guard of their memory. It is called
+    /// twice, so that no wait for credit holds that guard (K75). Fails only if its first call does.
+    pub async fn write_loaded_pages<P: AsRef<[u8]>, G, F: Future<Output = Result<(P, G)>>>(
+        &self,
+        write_back: &RangeChange,
+        offset: u64,
+        load_pages: impl Fn() -> F,
+    ) -> Result<()> {
         write_back.wait_for_predecessors().await;
-        let (inode, mut copies) = (
-            &self.inode,
-            self.inode.client.state.page_store.copy_pages(pages),
-        );
+        let (inode, loaded_pages) = (&self.inode, load_pages().await?);
+        let pages = loaded_pages.0.as_ref();
+        let mut copies = inode.client.state.page_store.copy_pages(pages);
         let (mut parts, data_version) = self.list_parts(write_back, offset, pages, &copies);
+        let (length_bytes, last_part) = (pages.len(), pages.as_chunks::<PAGE_BYTES>().1.to_vec());
+        drop(loaded_pages);
         inode.buffer.defer_copied_parts(&mut parts, false);
         (inode.buffer).observe_file_version(self.get_cached_attributes().data_version);
         // After a refusal, no further write-back waits for space.
@@ -282,44 +298,45 @@ impl File {
             // The file's pages are being dropped, which must not wait. The commit checks the lock.
             Ok(()) if self.has_unconfirmed_locks() => Ok(None),
             Ok(()) => (self
-                .prepare_stores(offset, pages.len() as u64, &parts)
+                .prepare_stores(offset, length_bytes as u64, &parts)
                 .await)
                 .map(Some),
             Err(refusal) => Err(refusal),
         };
-        let mut result = charge.as_ref().map(drop).map_err(Clone::clone);
+        let mut loaded_pages = match &charge {
+            Ok(_) => load_pages().await,
+            Err(error) => Err(error.clone()),
+        };
         let runs = Vec::from_iter(parts.chunk_by(PagePart::is_followed_by));
         for run in runs {
             for parts in run.chunks(inode.get_max_part_count()) {
                 let (start, end) = (parts[0].range.start, parts[parts.len() - 1].range.end);
-                let data = &pages[(start - offset) as usize..(end - offset) as usize];
-                if result.is_ok() {
+                if let Ok((pages, _)) = &loaded_pages {
+                    let data = &pages.as_ref()[(start - offset) as usize..(end - offset) as usize];
                     let stores = Stores::new(parts.to_vec(), data_version);
-                    result = inode
-                        .buffer
-                        .write_stores(WritePosition::At(start), data, stores)
-                        .await;
+                    let write = (inode.buffer).write_stores(WritePosition::At(start), data, stores);
+                    loaded_pages = write.await.and(loaded_pages);
                 }
-                match result.clone() {
-                    Ok(()) => inode.start_merge_task(),
-                    Err(error) => inode.buffer.refuse_stores(parts, error),
+                match &loaded_pages {
+                    Ok(_) => inode.start_merge_task(),
+                    Err(error) => inode.buffer.refuse_stores(parts, error.clone()),
                 }
             }
         }
         // A cached write above the end of `pages` is not ordered with them, and may be in the base already.
         let _lock = inode.mapped_pages.base_lock.lock();
-        let (_, last_part) = pages.as_chunks::<PAGE_BYTES>();
-        let page_offset = offset + (pages.len() - last_part.len()) as u64;
+        let page_offset = offset + (length_bytes - last_part.len()) as u64;
         if !last_part.is_empty()
             && let Some((mut page, _)) = self.read_base(page_offset)
         {
-            page[..last_part.len()].copy_from_slice(last_part);
+            page[..last_part.len()].copy_from_slice(&last_part);
             copies.pop();
             copies.extend(inode.client.state.page_store.copy_pages(&page));
         }
         // The kernel's pages gain no bytes of other mounts, so they keep their version.
         let mut state = inode.mapped_pages.state.lock();
         state.bases.set_bases(offset, &copies, data_version);
+        Ok(())
     }
 
     fn record_bases(&self, offset: u64, pages: &[u8], data_version: u64) {

@@ -198,6 +198,16 @@ impl WholeAppends {
         })
     }
 
+    /// Replaces the copy of the latest append's further requests, if they are buffered with its first.
+    pub fn replace_remainder(&self, data: Bytes) {
+        if let Some(Remainder {
+            data: Some(rest), ..
+        }) = &mut *self.0.lock()
+        {
+            *rest = data;
+        }
+    }
+
     /// Call it after a failed request, which is the last of its call.
     pub fn end_call(&self) {
         *self.0.lock() = None;

@@ -5,6 +5,7 @@
 pub(crate) mod ambiguous;
 pub(crate) mod append_order;
 mod range_copies;
+mod record_copy;
 pub(crate) mod stalled;
 
 use std::ops::Range;
@@ -32,6 +33,7 @@ use crate::requests::open_file::OpenFile;
 use crate::requests::privileges::UnprivilegedCaller;
 use crate::requests::write::ambiguous::AmbiguousWrite;
 use crate::requests::write::append_order::{PendingWrite, QueuedAppend};
+use crate::requests::write::record_copy::RecordCopy;
 use crate::requests::write::stalled::{LoadPurpose, StalledData, StalledWrites};
 
 /// A thread that uses this much CPU time after its request has written asynchronously, and need not sleep.
@@ -510,11 +512,11 @@ impl FileWriter {
             begun_change.wait_for_predecessors().await;
             let length_bytes =
                 (record.as_ref()).map_or(range.end - range.start, |record| record.len() as u64);
-            let admission = open
-                .file
-                .admit_write(request.get_position(), length_bytes)
-                .await;
-            let (request_data, _permit) = stalled.load_data(LoadPurpose::Buffering).await?;
+            let admission = open.file.admit_write(request.get_position(), length_bytes);
+            let mut copy = RecordCopy::new(record, record_permit);
+            let admission = (copy.wait_for_admission(admission, open, &self.stalled_writes)).await;
+            let (request_data, _permit) = copy.load_request(&stalled, open).await?;
+            let record = copy.take_record();
             let data = match cached_write {
                 Some(cached_write) => cached_write.prepare_data(request.id, request_data.clone()),
                 None => request_data.clone(),
@@ -575,15 +577,16 @@ impl FileWriter {
             .racing_requests
             .locked_ranges
             .add_request(range.clone());
-        let (pages, _permit) =
-            (data.load_data(LoadPurpose::Inspection).await).inspect_err(|error| {
-                let reason = format!("cannot load the mapped pages {range:?}: {error:?}");
-                (open.file).record_dropped_range(range.clone(), Error::Unavailable { reason });
-            })?;
-        open.file
-            .write_pages(&write_back, range.start, &pages)
-            .await;
-        Ok(())
+        let load_pages = || async {
+            (data.load_data(LoadPurpose::Inspection).await).map_err(|error| Error::Unavailable {
+                reason: format!("cannot load the mapped pages {range:?}: {error:?}"),
+            })
+        };
+        let write = (open.file).write_loaded_pages(&write_back, range.start, load_pages);
+        write.await.map_err(|error| {
+            open.file.record_dropped_range(range.clone(), error);
+            Errno::EIO.into()
+        })
     }
 
     pub async fn allocate_range(

@@ -22,6 +22,8 @@ pub struct StalledWrites {
     copy_budget: Arc<Semaphore>,
     /// Separate from `copy_budget`, whose holders may be waiting for a spilled predecessor.
     load_budgets: [Arc<Semaphore>; 2],
+    /// The size of each of `load_budgets`.
+    load_bytes: usize,
     spill_directory: PathBuf,
     /// The newest file, and its length.
     spill_file: Mutex<(Weak<SpillFile>, u64)>,
@@ -38,6 +40,8 @@ pub enum StalledData {
         seal: Arc<RecordSeal>,
         length_bytes: usize,
         budgets: [Arc<Semaphore>; 2],
+        /// A record that exceeds its budget takes all of it.
+        permit_count: u32,
     },
 }
 
@@ -46,7 +50,7 @@ pub enum StalledData {
 pub enum LoadPurpose {
     /// Only for the write buffer, so that a file without credit delays no write to another one.
     Buffering,
-    /// Also for other requests, or for credit.
+    /// Also for other requests, but never for credit.
     Inspection,
 }
 
@@ -56,6 +60,7 @@ impl StalledWrites {
         Self {
             copy_budget: Arc::new(Semaphore::new(memory_bytes.saturating_sub(2 * load_bytes))),
             load_budgets: [(); 2].map(|()| Arc::new(Semaphore::new(load_bytes))),
+            load_bytes,
             spill_directory,
             spill_file: Mutex::default(),
         }
@@ -82,7 +87,7 @@ impl StalledWrites {
         })
     }
 
-    fn hold_within_limit(&self, data: &[u8]) -> io::Result<StalledData> {
+    pub fn hold_within_limit(&self, data: &[u8]) -> io::Result<StalledData> {
         match self
             .copy_budget
             .clone()
@@ -111,11 +116,19 @@ impl StalledWrites {
             seal: Arc::new(seal),
             length_bytes: data.len(),
             budgets: self.load_budgets.clone(),
+            permit_count: data.len().min(self.load_bytes) as u32,
         })
     }
 }
 
 impl StalledData {
+    pub fn count_bytes(&self) -> usize {
+        match self {
+            Self::Copied { data, .. } => data.len(),
+            Self::Spilled { length_bytes, .. } => *length_bytes,
+        }
+    }
+
     /// Keep `self` and the permit for as long as the bytes.
     pub async fn load_data(
         &self, purpose: LoadPurpose,
@@ -128,10 +141,11 @@ impl StalledData {
                 ref seal,
                 length_bytes,
                 ref budgets,
+                permit_count,
             } => {
                 let (file, seal) = (file.clone(), seal.clone());
                 let budget = budgets[purpose as usize].clone();
-                let permit = budget.acquire_many_owned(length_bytes as u32).await;
+                let permit = budget.acquire_many_owned(permit_count).await;
                 run_blocking(move || {
                     let mut data = vec![0; length_bytes];
                     file.read_record(offset, &seal, &mut data)?;

@@ -35,7 +35,7 @@ pub use mmap::{ChangeKind, CopiedWrite, PAGE_BYTES, RangeChange, RecordSeal, Spi
 pub use namespace::NewInode;
 pub use namespace::directory::Directory;
 pub use open_inodes::Access;
-pub use read::{Fingerprint, SeekTarget};
+pub use read::{Fingerprint, ReadingThreads, SeekTarget};
 pub use shinglefs_session::OpenHandle;
 pub use space::SpaceStatistics;
 pub use takeover::description::FileDescription;

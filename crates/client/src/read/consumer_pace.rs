@@ -6,7 +6,8 @@
 //!
 //! A stream that spends a fair part of its time in pauses is *paced*. Its demand is bounded, but its data
 //! is spread unevenly, so it needs over half of some drives. Its reads get a higher weight, against other
-//! users and against the backlog of its own user's restore. It loses that if it stays behind.
+//! users and against the backlog of its own user's restore. It loses that if it stays behind. The time in
+//! which its thread waits for other files is no pause.
 
 use std::num::NonZeroU16;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tokio::time::Instant;
 
 use super::readahead::MAX_WINDOW_CELL_COUNT;
 use super::recent_rate::RecentRate;
+use super::thread_activity::ThreadSample;
 
 /// The estimate from idle times covers about this many of the latest cells.
 const HISTORY_CELL_COUNT: f64 = 2.0;
@@ -47,12 +49,32 @@ const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 const MAX_REOPEN_TIME: Duration = Duration::from_millis(20);
 const MAX_CLOSED_STREAM_COUNT: usize = 64;
 
+/// Idle time and bytes, which both decay with each further byte.
+#[derive(Default)]
+struct IdleMeter {
+    seconds: f64,
+    read_bytes: f64,
+}
+
+impl IdleMeter {
+    /// Returns the recent seconds per byte.
+    fn add_sample(&mut self, seconds: f64, length_bytes: f64, cell_bytes: f64) -> f64 {
+        let decay = (-length_bytes / (HISTORY_CELL_COUNT * cell_bytes)).exp();
+        self.seconds = self.seconds * decay + seconds;
+        self.read_bytes = self.read_bytes * decay + length_bytes;
+        self.seconds / self.read_bytes.max(cell_bytes)
+    }
+}
+
 #[derive(Default)]
 pub struct ConsumerPace {
     /// When a read last started or completed.
     activity_time: Option<Instant>,
-    idle_seconds: f64,
-    read_bytes: f64,
+    /// Of the thread of that read, at that time.
+    thread_sample: Option<ThreadSample>,
+    idle_meter: IdleMeter,
+    /// Has the bytes of the thread's other files too, and lacks its waits for them.
+    thread_idle_meter: IdleMeter,
     seconds_per_byte: f64,
     /// When the first read after the last interruption started.
     start_time: Option<Instant>,
@@ -70,6 +92,11 @@ impl ConsumerPace {
     /// random reads of one file, a thread may be waiting for others.
     pub fn record_read(&mut self, length_bytes: u64, cell_bytes: u64, is_prefetched: bool) {
         let now = Instant::now();
+        let sample = ThreadSample::record_bytes(length_bytes, now);
+        let (thread_bytes, thread_wait) = (sample.as_ref().zip(self.thread_sample.as_ref()))
+            .and_then(|(sample, earlier)| sample.subtract_sample(earlier))
+            .unwrap_or((length_bytes, Duration::ZERO));
+        self.thread_sample = sample;
         let (length_bytes, cell_bytes) = (length_bytes as f64, cell_bytes as f64);
         let idle_time = self.activity_time.replace(now).map(|time| now - time);
         let idle_seconds = match idle_time.filter(|time| *time <= MAX_IDLE_TIME) {
@@ -80,18 +107,22 @@ impl ConsumerPace {
             }
         };
         self.achieved_rate.add_sample(length_bytes, now);
-        let decay = (-length_bytes / (HISTORY_CELL_COUNT * cell_bytes)).exp();
-        self.idle_seconds = self.idle_seconds * decay + idle_seconds;
-        self.read_bytes = self.read_bytes * decay + length_bytes;
-        self.seconds_per_byte = (self.idle_seconds / self.read_bytes.max(cell_bytes))
+        self.seconds_per_byte =
+            (self
+                .idle_meter
+                .add_sample(idle_seconds, length_bytes, cell_bytes))
             .max(MIN_CELL_SECONDS / cell_bytes);
+        let pause_seconds = (idle_seconds - thread_wait.as_secs_f64()).max(0.0);
+        let thread_seconds_per_byte =
+            (self.thread_idle_meter).add_sample(pause_seconds, thread_bytes as f64, cell_bytes);
         let is_pause =
-            is_prefetched && self.seconds_per_byte * cell_bytes >= MIN_PACED_CELL_SECONDS;
-        (self.pause_fraction).add_sample(if is_pause { idle_seconds } else { 0.0 }, now);
+            is_prefetched && thread_seconds_per_byte * cell_bytes >= MIN_PACED_CELL_SECONDS;
+        (self.pause_fraction).add_sample(if is_pause { pause_seconds } else { 0.0 }, now);
     }
 
     pub fn record_completion(&mut self) {
-        self.activity_time = Some(Instant::now());
+        let now = Instant::now();
+        (self.activity_time, self.thread_sample) = (Some(now), ThreadSample::record_bytes(0, now));
     }
 
     fn get_age(&self) -> Duration {
@@ -185,6 +216,7 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+    use crate::ReadingThreads;
 
     const CELL_BYTES: u64 = 1000;
 
@@ -253,6 +285,31 @@ mod tests {
             let mut pace = ConsumerPace::default();
             read_cells(&mut pace, idle_ms, 10).await;
             assert_eq!(pace.estimate_slack(0) < URGENT_READ_SLACK, is_urgent);
+        }
+    }
+
+    /// K551.
+    #[tokio::test(start_paused = true)]
+    async fn streams_that_a_thread_reads_in_turn_are_paced_only_if_it_pauses() {
+        let threads = ReadingThreads::default();
+        for file_count in 1..=16 {
+            for (idle_ms, wait_ms, expected) in [(0, 40, false), (4, 0, false), (40, 10, true)] {
+                let mut paces = Vec::from_iter((0..file_count).map(|_| ConsumerPace::default()));
+                for index in 0..20 * file_count {
+                    let pace = &mut paces[index % file_count];
+                    sleep(Duration::from_millis(idle_ms)).await;
+                    let read = async {
+                        pace.record_read(CELL_BYTES, CELL_BYTES, true);
+                        sleep(Duration::from_millis(wait_ms)).await;
+                        pace.record_completion();
+                    };
+                    threads.run_read(7, read).await;
+                }
+                assert!(
+                    paces.iter().all(|pace| pace.is_paced() == expected),
+                    "file_count={file_count}, idle_ms={idle_ms}, wait_ms={wait_ms}"
+                );
+            }
         }
     }
 

@@ -16,6 +16,7 @@ mod prefetch_cache;
 mod readahead;
 mod recent_rate;
 mod snapshot;
+mod thread_activity;
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -39,6 +40,7 @@ pub(crate) use extent_cache::ExtentCache;
 pub use fingerprint::Fingerprint;
 pub(crate) use prefetch_cache::PrefetchCache;
 pub(crate) use readahead::Readahead;
+pub use thread_activity::ReadingThreads;
 
 use crate::File;
 use crate::mmap::overlay_stores;

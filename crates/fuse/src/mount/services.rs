@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{FileHandle, RequestId};
-use shinglefs_client::{Client, Record};
+use shinglefs_client::{Client, ReadingThreads, Record};
 use tokio::runtime::Handle;
 
 use crate::cache::pages::WHOLE_FILE;
@@ -39,6 +39,7 @@ pub struct Services {
     pub permissions: Arc<PermissionChecker>,
     pub attributes: Arc<InodeAttributes>,
     pub files: FileHandles,
+    pub reading_threads: ReadingThreads,
     pub directories: DirectoryHandles,
     pub writer: FileWriter,
     pub publisher: Publisher,
@@ -89,6 +90,7 @@ impl Services {
             busy_poller: BusyPoller::default(),
             early_creates: Arc::new(EarlyCreates::new(client.clone())),
             dispatcher: Arc::new(Dispatcher::new(runtime, client.clone())),
+            reading_threads: ReadingThreads::default(),
             files: FileHandles {
                 client: client.clone(),
                 features: kernel.features,

@@ -680,7 +680,7 @@ impl Filesystem for FuseFilesystem {
         if length_bytes > READ_BLOCK_BYTES {
             self.get_services().busy_poller.end_series();
         }
-        let thread = Caller::from_request(request);
+        let (thread, thread_id) = (Caller::from_request(request), request.pid());
         let (open, range) = (
             find_file!(self, handle, reply),
             offset..offset + u64::from(length_bytes),
@@ -698,11 +698,16 @@ impl Filesystem for FuseFilesystem {
         dispatch!(
             (self, request, Repeatable, node, reply, admission),
             Call::start(request, Operation::Read),
-            |services| match owner {
-                Some(_) =>
-                    open.read_directly(range, services.kernel.features, thread)
-                        .await?,
-                None => open.fill_pages(range, thread).await?,
+            |services| {
+                let read = pin!(async {
+                    match owner {
+                        Some(_) => {
+                            (open.read_directly(range, services.kernel.features, thread)).await
+                        }
+                        None => open.fill_pages(range, thread).await,
+                    }
+                });
+                services.reading_threads.run_read(thread_id, read).await?
             },
             send_buffers,
             |buffers: &Vec<Bytes>| buffers.iter().map(|buffer| buffer.len() as u64).sum()

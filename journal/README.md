@@ -102,6 +102,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [A node serves only while a majority confirms its record](node-confirmation.md)
 - [Background work on the metadata drives](metadata-drive-pacing.md)
 - [Metadata drives: hung, full, damaged and lost](metadata-last-resort.md)
+- [Zones for the metadata copies](copy-space.md)
 - [A leader without a quorum refused a recovery](recovery-refused-by-former-leader.md)
 - [A repair made data unreadable for a later metadata recovery](repair-frees-exported-segment.md)
 

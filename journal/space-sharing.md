@@ -70,6 +70,26 @@ The same simulator command, with `--fill 80 --seed 1 --competitor-uid 1000`:
 
 The last row was not kept. It removes the comparison of user ids from `PacedDemand::sum_other_users`, and so throttles a lone user: by arithmetic, the second half of the shape `large` would wait for the cleaner, although segments are writable. Not built: counting a user's own paced bytes only against a burst that exceeds the whole target, and only from its other mounts.
 
+## Where the writer waits
+
+The sections above measured a throttle that held the grants. Those are for accepted bytes, so with m mounts a flush took up to m seconds for each stripe in a buffer, and the mount's other users waited for that buffer.
+
+Now a grant is never throttled. It tells the mount that the user needs admission, and the mount sends `AdmitStripe` before it accepts each further stripe of that user. That request waits as the grant did. A burst is measured for each user of a mount, and the upgrade of a mount lets the waiting writes proceed.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| Only a smaller buffer for a throttled user | A flush still waits a second for each mount, and the buffer is full before the mount learns of the throttle |
+| Exempt the stripes that a flush waits for | A writer that closes each file is never throttled |
+| A grant names a pause for the mount | With many mounts it is minutes long, and does not end when the cleaner catches up |
+| Keep holding the grants before protocol version 10 | The mounts of 7321e86e are upgraded exactly then, and would time out |
+
+So the headroom needs version 10. The command of the first table, one run each:
+
+| Variant | Checkpoints, s | Competitor, MB/s |
+|---|---|---|
+| `--fill 84` | **4.4**, 3.3, 1.9, 0.91, 1.0, 2.3, 1.4, 0.88 | 0.6 |
+| `--fill 78` | 1.9, 1.5, **6.2**, 0.88, 1.1, 4.1, 1.6, 1.4 | 1.5 |
+
 ## Failed attempts at K550
 
 With `--checkpoints 5 --interval 6 --competitor samples,writes --seed 1` on the empty default cluster, one run each. A checkpoint beside a throttled competitor takes about 0.7 s. The guess was that the competitor's hedges make the job's segments impaired.
@@ -87,4 +107,5 @@ None meets T16, and one seed does not show that the first two gain anything. Non
 
 - A job's first checkpoint has no headroom unless its user has written in the last hour, and a shard's new leader forgets that shard's paced bytes.
 - A competitor that pauses before each segment counts as paced, and then only takes turns.
-- A throttled user fills its mount's buffer, so other users of that mount wait with it.
+- The bytes that a mount accepts before its first throttled grant, at most its buffer, take from the headroom.
+- A write that waits for admission holds its range lease, so another mount's access to those bytes waits with it.

@@ -18,10 +18,12 @@ A sustained writer leaves a headroom of writable segments for other users, and t
 
 ## Cost
 
-The competitor gets what the cleaner frees beyond the job's demand, and at least one stripe a second on each shard. Its `fsync` takes correspondingly longer, and so does the upgrade of its mount, which can still fail after 60 s.
+The competitor gets what the cleaner frees beyond the job's demand, and at least one stripe a second on each shard. It waits in `write`. The first version held its grants instead, so its `fsync` took minutes and the upgrade of its mount failed after 60 s ([space-sharing.md](../space-sharing.md#where-the-writer-waits)).
 
 It stays open for writers of the job's own user id, beside which a checkpoint took up to 20 s instead of 83 in the simulator, and on clusters whose cleaner cannot keep up with the job itself.
 
 ## Tests
 
 `crates/allocation/tests/allocator/scarcity.rs` runs paced and sustained mounts against a cleaner of a fixed rate, with eight seeds each. Without the headroom, the tests of paced bursts and of throttled mounts fail. Without the weight, that of a burst beside its own user's writers fails.
+
+The simulator's `throttle_delays_writes_and_neither_their_flush_nor_another_user_of_the_mount` checks where the competitor waits.

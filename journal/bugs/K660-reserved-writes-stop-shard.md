@@ -46,4 +46,4 @@ In one run with a cluster that 7321e86e had stopped, the mount was killed and 12
 
 ## Tests
 
-`tests/regressions/run -m K660`, `group_whose_logs_have_filled_its_drives_accepts_commands_again` and `deletions_shrink_a_state_that_fits_no_drive`.
+`tests/regressions/run -m K660`, `group_whose_logs_have_filled_its_drives_accepts_commands_again` and `deletions_shrink_a_state_that_fits_no_drive`. The marked `space/reserved_range_accepts_writes_on_exhausted_shard` shows the `ENOSPC`.

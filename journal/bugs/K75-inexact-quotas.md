@@ -88,4 +88,18 @@ A spilled write now takes its credit first, and is loaded from a budget whose ho
 | Wait until credit is available, and take it after the load | All waiting writes pass that check at once, and eight of them block again |
 | One load at a time for each quota | Its holder can wait for a spilled predecessor |
 
-From reading: write-backs that wait for a quota can still fill the second budget, and delay spilled write-backs and appends of other files. Appends above 1 MiB that wait can fill the 64 MiB for whole appends.
+## Write-backs and large appends
+
+Write-backs that waited for a quota could still fill the second budget, and appends above 1 MiB the 64 MiB for whole appends. `quotas/waiting_stores_leave_memory_for_other_files` and `quotas/waiting_appends_leave_memory_for_other_files` both block without the fix.
+
+- A write-back waits for its predecessors, loads its pages to find the stores, and releases them. It loads them again once it has its credit.
+- An append that has no credit after 0.1 s becomes a stalled write, in memory or in a temporary file. It is then loaded from the budget whose holders wait only for the write buffer.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| The append keeps its copy and only returns its permit | Each waiting file would add up to 64 MiB of memory |
+| It reads its caller's memory again after the wait | It then holds its lease and its change, for which a fault on that memory can wait |
+
+`appends/large_appends_are_whole_after_rate_limit` checks the bytes of appends that have waited, of which 56 MB were spilled in one run.
+
+It costs a second read of each spilled write-back, and up to 64 MiB more memory while a spilled append is loaded. An append that cannot be spilled keeps its part of the 64 MiB.

@@ -161,7 +161,8 @@ impl OpenSegment {
         let cell_block_count = context.placer.map.parameters.max_cell_block_count();
         let batch_block_count = self.get_backlog().min(BATCH_CELL_COUNT * cell_block_count);
         let start_time = self.start_delay.map_or(self.progress_time, |delay| {
-            self.progress_time.max(delay.compute_end_time(block_duration))
+            self.progress_time
+                .max(delay.compute_end_time(block_duration))
         });
         let batch_end_time = start_time + block_duration * batch_block_count;
         batch_end_time.saturating_duration_since(context.now)

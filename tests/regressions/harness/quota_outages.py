@@ -4,6 +4,7 @@ import itertools
 import os
 import time
 from collections import Counter
+from pathlib import Path
 
 from harness.calls import Call
 from harness.cluster import log
@@ -13,21 +14,24 @@ from harness.shards import create_shard_directories
 TIMEOUT_SECONDS = 40
 
 
+def count_waiting_threads():
+    paths = Path("/proc/self/task").glob("*/wchan")
+    return sum(path.read_text() == "request_wait_answer" for path in paths)
+
+
 def create_directory_on_shard_1(parent):
     os.mkdir(parent)
     return f"{parent}/{create_shard_directories(parent, 4)[1]}"
 
 
-def start_outage(cluster, quota, file_count, unit="bytes"):
+def start_outage(cluster, quota, file_count, unit="bytes", access=os.O_WRONLY):
     """Return descriptors of `file_count` files under `quota`, and the directory without one."""
     tenant, other = (create_directory_on_shard_1(f"{cluster.mounts[0]}/{name}") for name in "ab")
     # The paths must not pass through shard 2.
     os.rename(tenant, tenant := f"{cluster.mounts[0]}/tenant")
     os.rename(other, other := f"{cluster.mounts[0]}/other")
     cluster.check_admin("quota set --path", tenant, f"--{unit}", quota)
-    descriptors = [
-        os.open(f"{tenant}/{index}", os.O_CREAT | os.O_WRONLY) for index in range(file_count)
-    ]
+    descriptors = [os.open(f"{tenant}/{index}", os.O_CREAT | access) for index in range(file_count)]
     status = cluster.get_status()
     required_groups = [status["cluster_map"], *status["shards"][:2]]
     cluster.kill_nodes(

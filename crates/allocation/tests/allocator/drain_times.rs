@@ -127,7 +127,8 @@ fn grants_resume_when_the_drives_report_their_usual_cost_again() {
         let mut generator = ChaCha8Rng::seed_from_u64(seed);
         let mut model = Model::new(generator.random_range(10..=24), 2, 1000, seed);
         let set_cost = |model: &mut Model, seconds_per_byte| {
-            (model.reports.iter_mut()).for_each(|report| report.seconds_per_byte = seconds_per_byte);
+            (model.reports.iter_mut())
+                .for_each(|report| report.seconds_per_byte = seconds_per_byte);
             model.advance_time(TICK);
         };
         let mut requests = Vec::new();

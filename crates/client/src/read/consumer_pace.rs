@@ -291,6 +291,17 @@ mod tests {
     /// K551.
     #[tokio::test(start_paused = true)]
     async fn streams_that_a_thread_reads_in_turn_are_paced_only_if_it_pauses() {
+        check_interleaved_streams(7).await;
+    }
+
+    /// Expected failure, see journal/bugs/K551-interleaved-files-count-as-paced.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "file_count=2, idle_ms=0")]
+    async fn streams_that_an_unknown_thread_reads_in_turn_are_paced_only_if_it_pauses() {
+        check_interleaved_streams(0).await;
+    }
+
+    async fn check_interleaved_streams(thread_id: u32) {
         let threads = ReadingThreads::default();
         for file_count in 1..=16 {
             for (idle_ms, wait_ms, expected) in [(0, 40, false), (4, 0, false), (40, 10, true)] {
@@ -303,7 +314,7 @@ mod tests {
                         sleep(Duration::from_millis(wait_ms)).await;
                         pace.record_completion();
                     };
-                    threads.run_read(7, read).await;
+                    threads.run_read(thread_id, read).await;
                 }
                 assert!(
                     paces.iter().all(|pace| pace.is_paced() == expected),

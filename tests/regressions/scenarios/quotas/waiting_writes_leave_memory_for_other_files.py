@@ -4,20 +4,14 @@ stalled writes, and wait in temporary files. Brief stalls outside that quota mus
 """
 
 import os
-from pathlib import Path
 
 from harness.calls import Call, wait_until
 from harness.files import MIB, write_all
-from harness.quota_outages import TIMEOUT_SECONDS, start_outage
+from harness.quota_outages import TIMEOUT_SECONDS, count_waiting_threads, start_outage
 from harness.scenario import run_scenario
 
 # Each has one request of 1 MiB in the mount, which keeps 64 MiB of them in memory.
 FILE_COUNT = 96
-
-
-def count_waiting_threads():
-    paths = Path("/proc/self/task").glob("*/wchan")
-    return sum(path.read_text() == "request_wait_answer" for path in paths)
 
 
 def write_through_cache(path, flags):

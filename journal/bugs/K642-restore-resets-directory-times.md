@@ -14,7 +14,7 @@ The removal of a directory's first entry replaced its modification time, and not
 
 ## Fix
 
-Each entry of the trash has its parent's time before the removal. At its end, a restore gives each directory that it has brought back the time of the first entry that the deletion has removed from it. A directory that still existed keeps the time of the restore, since its users must notice the change.
+Each entry of the trash has its parent's time before the removal. A restore gives each directory that it has brought back the time of the first entry that the deletion has removed from it. A directory that still existed keeps the time of the restore, since its users must notice the change.
 
 The first version used the first restored entry. An independent test showed that the directory then got the time of its deletion if the restore left out its first removed file. Counting every omitted entry then gave too old a time after a job's temporary file. One now counts only if the next removal found the time that it had set.
 
@@ -24,7 +24,7 @@ One case has no fix. `rm d/model.tmp; rm -r d` makes the same calls as an `rm -r
 
 ## Cost
 
-16 bytes for each entry of the trash. It needs the rules `V8`. An interrupted restore leaves the time of the restore on the directories that it has brought back.
+16 bytes for each entry of the trash. It needs the rules `V8`. An interrupted restore was [K913](K913-repeated-restore-loses-directory-times.md).
 
 ## Tests
 

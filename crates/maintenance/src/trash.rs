@@ -1,7 +1,7 @@
 //! Lists, restores and purges the trash of all shards. Needs admin credentials.
 //!
 //! Each entry is restored by its own transaction, parents first, and only into the directory that it
-//! was removed from. So an interrupted restore leaves a valid tree, whose contents a second one completes.
+//! was removed from. So an interrupted restore leaves a valid tree, which a second one completes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,11 +10,13 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use shinglefs_protocol::drive::IoClass;
-use shinglefs_protocol::file::{Attributes, FileKind, GetExtents, SetAttributes, Timestamp};
+use shinglefs_protocol::file::{Attributes, FileKind, GetExtents, Timestamp};
 use shinglefs_protocol::segment::{Extent, GetSegment};
 use shinglefs_protocol::trash::{
-    DescribeTrash, ListDamagedTrash, ListTrash, PurgeTrash, RestoreEntry, TrashEntry,
+    DescribeTrash, ListDamagedTrash, ListTrash, PurgeTrash, RestoreEntry, RestoreOptions,
+    TrashEntry,
 };
+use shinglefs_protocol::version::PROTOCOL_VERSION_10;
 use shinglefs_protocol::{Error, FileError, InodeId, PARITY_COLUMN_COUNT, Result};
 use shinglefs_routing::ClusterClient;
 use shinglefs_segment::SegmentReader;
@@ -54,6 +56,8 @@ pub struct RestoreSummary {
     pub omissions: Vec<(Vec<u8>, Omission)>,
     /// The restored files that have bytes that cannot be decoded now.
     pub damaged_paths: Vec<Vec<u8>>,
+    /// The restored files whose reservation did not fit.
+    pub unreserved_paths: Vec<Vec<u8>>,
 }
 
 /// Lists the entries of `parent`, and with `is_one_directory` unset those of its shard's later directories.
@@ -284,6 +288,8 @@ struct RestorePlan {
     locations: BTreeMap<InodeId, (InodeId, Bytes)>,
     skipped_count: u64,
     omissions: Vec<(TrashEntry, Omission)>,
+    /// The removals in the restored ancestors of the requested path. They only determine the ancestors' times.
+    ancestor_removals: Vec<(TrashEntry, Option<Omission>)>,
 }
 
 impl RestorePlan {
@@ -291,6 +297,10 @@ impl RestorePlan {
         let (mut plan, mut directories) = (Self::default(), vec![request.directory]);
         for (index, name) in request.names.iter().enumerate() {
             let parent = directories.pop().ok_or(FileError::NotFound)?;
+            if index > 0 {
+                let (removals, _) = list_removals(cluster, parent, &request).await?;
+                plan.ancestor_removals.extend(removals);
+            }
             let mut entries = list_trash(cluster, parent, true).await?;
             entries.retain(|entry| entry.name == name);
             let mut entry = entries.last().cloned().ok_or(FileError::NotFound)?;
@@ -337,6 +347,8 @@ impl RestorePlan {
             None => find_deletion_start(deletion_times_ns)
                 .saturating_sub(MAX_DELETION_PAUSE.as_nanos() as u64),
         };
+        plan.ancestor_removals
+            .retain(|(entry, _)| entry.time_ns >= start_ns);
         let earlier_entries = (plan.levels[request.names.len()..].iter_mut())
             .flat_map(|level| level.extract_if(.., |entry| entry.time_ns < start_ns));
         let earlier_omissions = plan
@@ -354,15 +366,26 @@ impl RestorePlan {
     /// An omitted entry counts only if nothing has changed its directory until the next removal.
     fn find_first_removals(&self) -> BTreeMap<InodeId, (u64, Option<Timestamp>)> {
         let mut first_removals = BTreeMap::new();
-        for entry in self.levels.iter().flatten() {
+        let siblings = (self.ancestor_removals.iter())
+            .filter(|(entry, omission)| omission.is_none() && !entry.name.is_empty())
+            .map(|(entry, _)| entry);
+        for entry in self.levels.iter().flatten().chain(siblings) {
             let removal = (entry.time_ns, entry.parent_time);
             let first = first_removals.entry(entry.parent).or_insert(removal);
             *first = removal.min(*first);
         }
         let mut omitted_entries = Vec::from_iter(
-            (self.omissions.iter())
-                .filter(|(entry, omission)| is_part_of_deletion(entry, Some(*omission)))
-                .map(|(entry, _)| entry),
+            (self
+                .omissions
+                .iter()
+                .map(|(entry, omission)| (entry, Some(*omission))))
+            .chain(
+                self.ancestor_removals
+                    .iter()
+                    .map(|(entry, omission)| (entry, *omission)),
+            )
+            .filter(|(entry, omission)| omission.is_some() && is_part_of_deletion(entry, *omission))
+            .map(|(entry, _)| entry),
         );
         omitted_entries.sort_by_key(|entry| entry.time_ns);
         for entry in omitted_entries.into_iter().rev() {
@@ -387,6 +410,39 @@ impl RestorePlan {
     }
 }
 
+/// Returns whether a file has returned without its reservation, because only its data fits.
+async fn restore_entry(
+    cluster: &ClusterClient,
+    sessions: &Sessions,
+    entry: &TrashEntry,
+    directory_time: Option<Timestamp>,
+) -> Result<bool> {
+    let create_request = |drops_reservation| RestoreEntry {
+        parent: entry.parent,
+        time_ns: entry.time_ns,
+        name: entry.name.clone(),
+        options: (cluster.get_map().active_protocol_version >= PROTOCOL_VERSION_10).then_some(
+            RestoreOptions {
+                directory_time,
+                drops_reservation,
+            },
+        ),
+    };
+    let inode = entry.target.inode;
+    let get_allocated_bytes = async || {
+        let attributes = describe_trash(cluster, vec![inode]).await?[&inode];
+        Result::<_>::Ok(attributes.map(|attributes| attributes.allocated_bytes))
+    };
+    match sessions.mutate(create_request(false)).await {
+        Err(Error::File(FileError::NoSpace)) if create_request(true).options.is_some() => {
+            let deleted_bytes = get_allocated_bytes().await?;
+            sessions.mutate(create_request(true)).await?;
+            Ok(get_allocated_bytes().await? < deleted_bytes)
+        }
+        result => result.map(|()| false),
+    }
+}
+
 /// Fails with `NotFound` if the trash lacks `request.names`.
 pub async fn restore_path(
     cluster: &ClusterClient,
@@ -405,27 +461,27 @@ pub async fn restore_path(
         ..RestoreSummary::default()
     };
     let mut suspect_files = Vec::new();
-    let (first_removals, mut restored_directories) = (plan.find_first_removals(), Vec::new());
+    let first_removals = &plan.find_first_removals();
     for (depth, level) in std::mem::take(&mut plan.levels).into_iter().enumerate() {
         let damaged_inodes = list_damaged_inodes(cluster, &level).await?;
         let restorations = stream::iter(level).map(|entry| async move {
-            let request = RestoreEntry {
-                parent: entry.parent,
-                time_ns: entry.time_ns,
-                name: entry.name.clone(),
-            };
+            let directory_time =
+                (first_removals.get(&entry.target.inode)).and_then(|removal| removal.1);
             match entry.name.is_empty() {
                 true => (Err(FileError::NotFound.into()), entry),
-                false => (sessions.mutate(request).await, entry),
+                false => (
+                    restore_entry(cluster, sessions, &entry, directory_time).await,
+                    entry,
+                ),
             }
         });
         let mut results = restorations.buffered(CONCURRENCY);
         while let Some((result, entry)) = results.next().await {
             match result {
-                Ok(()) => {
+                Ok(is_reservation_dropped) => {
                     summary.restored_count += 1;
-                    if entry.target.kind == FileKind::Directory {
-                        restored_directories.push(entry.target.inode);
+                    if is_reservation_dropped {
+                        summary.unreserved_paths.push(plan.get_path(&entry));
                     }
                     if damaged_inodes.contains(&entry.target.inode) {
                         suspect_files.push((entry.target.inode, plan.get_path(&entry)));
@@ -439,21 +495,6 @@ pub async fn restore_path(
             break;
         }
     }
-    let times = (restored_directories.into_iter())
-        .filter_map(|inode| Some((inode, first_removals.get(&inode)?.1?)));
-    let changes = stream::iter(times).map(|(inode, time)| async move {
-        let request = SetAttributes {
-            inode,
-            modification_time: Some(time),
-            ..SetAttributes::default()
-        };
-        match sessions.mutate(request).await {
-            // A user has removed or sealed the directory since.
-            Ok(_) | Err(Error::File(FileError::StaleInode | FileError::Sealed)) => Ok(()),
-            Err(error) => Err(error),
-        }
-    });
-    changes.buffered(CONCURRENCY).try_collect::<()>().await?;
     sessions.close().await;
     let reader = &SegmentReader::new(cluster.clone());
     let checks = stream::iter(suspect_files).map(|(inode, path)| async move {

@@ -10,6 +10,7 @@ pub use shinglefs_protocol::TransactionId;
 use shinglefs_protocol::clone::CopySource;
 use shinglefs_protocol::file::{Attributes, EntryTarget, FileKind, Timestamp};
 use shinglefs_protocol::segment::Lifetime;
+use shinglefs_protocol::trash::RestoreOptions;
 use shinglefs_protocol::{InodeId, SessionId, ShardId, TreeId, define_queries};
 
 /// An inode to create, after inheritance from its parent.
@@ -81,6 +82,8 @@ pub enum Step {
     },
     /// Links a new file that shares the extents of a source. An intent creates it at once, as an orphan.
     CloneInode(NewInode, Box<CopySource>),
+    /// Precedes the `RestoreLink` of the inode, from protocol version 10 on.
+    AdjustRestore(InodeId, RestoreOptions),
 }
 
 impl Step {
@@ -97,6 +100,7 @@ impl Step {
             Self::SetEntry { parent: inode, .. }
             | Self::TrashEntry { parent: inode, .. }
             | Self::RestoreLink { inode, .. }
+            | Self::AdjustRestore(inode, _)
             | Self::AddLink(inode)
             | Self::RequireNonEmpty(inode)
             | Self::DropLink { inode, .. }

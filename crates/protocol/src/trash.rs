@@ -67,6 +67,17 @@ pub struct RestoreEntry {
     pub parent: InodeId,
     pub time_ns: u64,
     pub name: Bytes,
+    /// From the rules `V8` on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub options: Option<RestoreOptions>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RestoreOptions {
+    /// The modification time of a directory. Later restores into it keep that time.
+    pub directory_time: Option<Timestamp>,
+    /// Whether a file returns without the ranges that `fallocate` had reserved.
+    pub drops_reservation: bool,
 }
 
 /// Purges everything that was removed before the request.

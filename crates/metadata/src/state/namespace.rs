@@ -307,13 +307,18 @@ impl ShardState {
         check_condition(existing.is_none(), FileError::AlreadyExists)?;
         let entry = self.trash.find_entry(request.parent, request.time_ns);
         let target = entry.ok_or(FileError::NotFound)?.target();
-        Ok(vec![
-            create_entry_step(request.parent, &request.name, None, Some(target)),
-            Step::RestoreLink {
-                inode: target.inode,
-                tree: self.inodes.usage.get_tree(request.parent),
-            },
-        ])
+        let mut steps = vec![create_entry_step(
+            request.parent,
+            &request.name,
+            None,
+            Some(target),
+        )];
+        steps.extend((request.options).map(|options| Step::AdjustRestore(target.inode, options)));
+        steps.push(Step::RestoreLink {
+            inode: target.inode,
+            tree: self.inodes.usage.get_tree(request.parent),
+        });
+        Ok(steps)
     }
 
     fn plan_rename(
@@ -442,6 +447,12 @@ impl ShardState {
         self.create_clones(&plan.local_steps);
         self.revive_restored_inodes(&plan.local_steps);
         let sequence = (change.reserved_inode).map_or(self.last_sequence, InodeId::sequence);
+        let restored_time = match &change.operation {
+            Operation::Restore(request) => self
+                .directories
+                .find_restored_time(&self.inodes, request.parent),
+            _ => None,
+        };
         self.apply_steps(&plan.local_steps, sequence, context.time);
         self.record_coordinated_links(change, &plan.local_steps, context.time);
         if !change.participants.is_empty() {
@@ -494,6 +505,9 @@ impl ShardState {
             }
             Operation::Restore(request) => {
                 self.trash.remove_entry(request.parent, request.time_ns);
+                if let Some(time_ns) = restored_time {
+                    (self.directories).set_restored_time(&mut self.inodes, request.parent, time_ns);
+                }
                 RequestResult::new(&())
             }
             Operation::Rename(request) => {

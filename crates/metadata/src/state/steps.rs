@@ -55,7 +55,7 @@ impl ShardState {
                     return Err(Refusal::Outdated);
                 }
             }
-            Step::CreateInode(_) | Step::TrashEntry { .. } => {}
+            Step::CreateInode(_) | Step::TrashEntry { .. } | Step::AdjustRestore(..) => {}
             Step::CloneInode(_, source) => self.check_clone_source(source)?,
             Step::RestoreLink { inode, .. } => {
                 self.intents.check_unblocked(ReadScope::Inode(*inode))?;
@@ -187,6 +187,15 @@ impl ShardState {
                     self.add_link(InodeId::new(self.shard, new_inode_sequence), time);
                 }
                 Step::AddLink(inode) => self.add_link(*inode, time),
+                Step::AdjustRestore(inode, options) => {
+                    if let Some(time) = options.directory_time {
+                        self.directories.set_restored_time(
+                            &mut self.inodes,
+                            *inode,
+                            time.to_nanoseconds(),
+                        );
+                    }
+                }
                 Step::RestoreLink { inode, tree } => {
                     self.revive_inode(*inode);
                     self.add_link(*inode, time);
@@ -317,12 +326,12 @@ impl ShardState {
                 _ => {}
             }
         }
+        self.revive_restored_inodes(&request.steps);
         for step in &request.steps {
             if let Step::RestoreLink { inode, .. } = step {
                 self.revive_inode(*inode);
             }
         }
-        self.revive_restored_inodes(&request.steps);
         self.last_sequence += 1;
         self.create_clones(&request.steps);
         let intent = Intent {
@@ -394,6 +403,11 @@ impl ShardState {
     /// Call it before the entry exists, so that it cannot undo the assignment of a scan.
     pub(super) fn revive_restored_inodes(&mut self, steps: &[Step]) {
         for step in steps {
+            if let Step::AdjustRestore(inode, options) = *step
+                && options.drops_reservation
+            {
+                self.trash.reservations.remove_range(inode, 0..u64::MAX);
+            }
             if let Step::RestoreLink { inode, tree } = *step
                 && self.rules_version >= RulesVersion::V4
             {

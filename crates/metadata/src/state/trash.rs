@@ -46,8 +46,15 @@ impl ShardState {
                 .iter()
                 .map(|extent| u64::from(extent.length_bytes))
                 .sum();
+            let reserved_ranges = Vec::from_iter(self.extents.reservations().list_ranges(inode));
             if let Some((mut record, details)) = self.delete_orphan(inode) {
                 record.allocated_bytes = allocated_bytes;
+                if self.rules_version >= RulesVersion::V8 {
+                    for range in reserved_ranges {
+                        record.allocated_bytes += range.end - range.start;
+                        self.trash.reservations.restore_row(inode, range);
+                    }
+                }
                 self.trash
                     .insert_inode(inode, (record, details, extents), time);
             }
@@ -133,6 +140,7 @@ impl ShardState {
 
     /// Makes a restorable `inode` an orphan if it is in the trash. An intent then keeps its bytes.
     pub(super) fn revive_inode(&mut self, inode: InodeId) {
+        let reserved_ranges = Vec::from_iter(self.trash.reservations.list_ranges(inode));
         let Some((record, details, extents)) = self.trash.remove_inode(inode) else {
             return;
         };
@@ -145,6 +153,9 @@ impl ShardState {
         for extent in extents {
             self.trash.set_retained(extent.stripe.segment, false);
             self.edit_extents().map_extent(inode, extent);
+        }
+        for range in reserved_ranges {
+            self.edit_extents().reserve_range(inode, range);
         }
     }
 

@@ -220,6 +220,13 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
             format_path(path)
         );
     }
+    for path in &summary.unreserved_paths {
+        eprintln!(
+            "restored {}/{}, but the space that fallocate had reserved for it is not available",
+            directory.display(),
+            format_path(path)
+        );
+    }
     for (path, omission) in &summary.omissions {
         let reason = match omission {
             Omission::NameExists => NAME_EXISTS_REASON,
@@ -270,6 +277,11 @@ async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         summary.damaged_paths.is_empty(),
         "{} restored files are incomplete; `shinglefs fsck` lists their unreadable ranges",
         summary.damaged_paths.len()
+    );
+    ensure!(
+        summary.unreserved_paths.is_empty(),
+        "{} restored files have lost their reservation",
+        summary.unreserved_paths.len()
     );
     ensure!(
         restored_count > 0,

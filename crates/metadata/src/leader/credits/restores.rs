@@ -23,7 +23,7 @@ impl Drop for SpaceHold<'_> {
 
 impl CreditService {
     /// Keep the result until `steps` are applied or prepared. Fails with `NoSpace` if they would take reserved
-    /// or granted space, and with `QuotaUnconfirmed` if they may fit later.
+    /// or granted space or restore a reservation that does not fit, and with `QuotaUnconfirmed` if they may fit later.
     pub async fn hold_restored_space(&self, steps: &[Step]) -> Result<Option<SpaceHold<'_>>> {
         let Some(inode) = steps.iter().find_map(|step| match step {
             Step::RestoreLink { inode, .. } => Some(*inode),
@@ -31,7 +31,17 @@ impl CreditService {
         }) else {
             return Ok(None);
         };
-        let held_bytes = (self.context.group).read(|state| state.count_restored_bytes(inode));
+        let drops_reservation = (steps.iter()).any(
+            |step| matches!(step, Step::AdjustRestore(_, options) if options.drops_reservation),
+        );
+        let (data_bytes, reserved_bytes) = self.context.group.read(|state| {
+            let reserved_bytes = match drops_reservation {
+                true => 0,
+                false => state.trash.reservations.get_inode_bytes(inode),
+            };
+            (state.count_restored_bytes(inode), reserved_bytes)
+        });
+        let (held_bytes, has_reservation) = (data_bytes + reserved_bytes, reserved_bytes > 0);
         if held_bytes == 0 {
             return Ok(None);
         }
@@ -39,7 +49,13 @@ impl CreditService {
         let _waiter = CreationWaiter { service: self, id };
         let start_time = Instant::now();
         while !self.access_credits(|table, _| {
-            table.hold_space(id, held_bytes, start_time.elapsed(), Instant::now())
+            table.hold_space(
+                id,
+                held_bytes,
+                has_reservation,
+                start_time.elapsed(),
+                Instant::now(),
+            )
         }) {
             if start_time.elapsed() >= RECALL_TIMEOUT {
                 return Err(

@@ -432,17 +432,20 @@ impl CreditTable {
     }
 
     /// Holds `held_bytes` of space for a restore, until [`Self::release_space`]. Otherwise the request counts
-    /// as waiting. If nothing is reserved or granted, a restore takes no promised byte, and so always fits.
+    /// as waiting. If nothing is reserved or granted, a restore takes no promised byte, and so fits unless
+    /// it `has_reservation`.
     pub fn hold_space(
         &mut self,
         id: WaiterId,
         held_bytes: u64,
+        has_reservation: bool,
         wait_duration: Duration,
         now: Instant,
     ) -> bool {
         self.remove_waiter(id);
         let outstanding_bytes = self.count_outstanding_space();
-        let has_promises = self.space.has_promises || outstanding_bytes > self.restored_bytes;
+        let has_promises =
+            has_reservation || self.space.has_promises || outstanding_bytes > self.restored_bytes;
         let is_granted = !has_promises
             || self
                 .space

@@ -191,6 +191,7 @@ impl KeyList<'_> {
             | Step::CloneInode(..)
             | Step::LockTopology(_)
             | Step::RequireNonEmpty(_)
+            | Step::AdjustRestore(..)
             | Step::TrashEntry { .. } => {}
         }
     }

@@ -39,6 +39,9 @@ pub struct Directory {
     /// The removal time of its last entry that the trash has purged, or 0.
     #[serde(default)]
     pub purged_time_ns: u64,
+    /// The modification time with which it last returned from the trash, from the rules `V8` on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_time_ns: Option<i64>,
 }
 
 impl Directory {
@@ -177,6 +180,7 @@ impl DirectoryTable {
             hash_seed: template.hash_seed,
             entry_count: 0,
             purged_time_ns: 0,
+            restored_time_ns: None,
             history: LifetimeHistory::new(template.lifetime, template.time.seconds),
         };
         self.insert_directory(inode, Arc::new(directory));
@@ -208,6 +212,24 @@ impl DirectoryTable {
         self.get_directory_mut(inode)
             .map(|found| found.purged_time_ns = time_ns)
             .is_some()
+    }
+
+    /// Returns the modification time of a restored directory that only restores have changed since.
+    pub fn find_restored_time(&self, inodes: &InodeTable, inode: InodeId) -> Option<i64> {
+        let time_ns = inodes.get_inode(inode).ok()?.modification_time_ns;
+        (self.directories.get(&inode)?.restored_time_ns)
+            .filter(|&restored_ns| restored_ns == time_ns)
+    }
+
+    /// Sets the modification time of `inode`. Does nothing unless it is a directory.
+    pub fn set_restored_time(&mut self, inodes: &mut InodeTable, inode: InodeId, time_ns: i64) {
+        if let Some(directory) = self.get_directory_mut(inode) {
+            directory.restored_time_ns = Some(time_ns);
+            let record = inodes
+                .find_inode_mut(inode)
+                .expect("a directory has an inode");
+            record.modification_time_ns = time_ns;
+        }
     }
 
     pub fn record_file_deletion(&mut self, parent: InodeId, age_ms: i64, time: Timestamp) {

@@ -29,6 +29,10 @@ impl InodeRanges {
         (owner == inode && end > range.start).then_some(start..end)
     }
 
+    pub fn list_ranges(&self, inode: InodeId) -> impl Iterator<Item = Range<u64>> {
+        (self.0.range((inode, 0)..=(inode, u64::MAX))).map(|(key, &end)| key.1..end)
+    }
+
     /// Returns the parts of `range` that are not in the set.
     pub fn list_gaps(&self, inode: InodeId, mut range: Range<u64>) -> Vec<Range<u64>> {
         let mut gaps = Vec::new();

@@ -26,6 +26,7 @@ impl Intent {
             Step::SetEntry { parent: inode, .. }
             | Step::TrashEntry { parent: inode, .. }
             | Step::RestoreLink { inode, .. }
+            | Step::AdjustRestore(inode, _)
             | Step::AddLink(inode)
             | Step::RequireNonEmpty(inode)
             | Step::DropLink { inode, .. }

@@ -31,6 +31,10 @@ impl Reservations {
         self.ranges.count_ranges()
     }
 
+    pub fn list_ranges(&self, inode: InodeId) -> impl Iterator<Item = Range<u64>> {
+        self.ranges.list_ranges(inode)
+    }
+
     /// Returns the reserved bytes of `inode` in `range`.
     pub fn count_bytes(&self, inode: InodeId, range: Range<u64>) -> u64 {
         let gaps = self.ranges.list_gaps(inode, range.clone());

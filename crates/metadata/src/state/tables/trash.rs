@@ -2,6 +2,7 @@
 //!
 //! Invariant: `queue` has one item for each entry and each inode.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use super::inode::{Inode, convert_to_timestamp};
 use super::packed_items::{PackedItems, Row};
 use super::paged_map::{Page, PagedMap};
 use super::pinned_segments::{PinRecord, PinnedSegments};
+use super::reservations::Reservations;
 use super::row_sizes::{EXTENT_ROW_BYTES, TABLE_ROW_BYTES};
 use super::xattrs::estimate_xattr_bytes;
 
@@ -85,6 +87,7 @@ pub enum TrashRecord {
     Segment(SegmentId, SegmentTrash),
     Pin(PinRecord),
     ParentTimes(Page<u64, i64>),
+    Reservation((InodeId, Range<u64>)),
 }
 
 #[derive(Clone, Default)]
@@ -100,6 +103,8 @@ pub struct TrashTables {
     inodes: PagedMap<InodeId, Inode>,
     /// They may refer to segments that have been freed.
     extents: PagedMap<(InodeId, u64), ExtentLocation, PackedItems<9>>,
+    /// Those that the inodes had at their deletion, from the rules `V8` on. They hold no space.
+    pub(crate) reservations: Reservations,
     details: OrdMap<InodeId, InodeDetails>,
     /// The segments that `extents` refer to, until they are released.
     segments: OrdMap<SegmentId, SegmentTrash>,
@@ -117,7 +122,7 @@ impl TrashTables {
             + self.entries.estimate_memory_bytes()
             + self.inodes.estimate_memory_bytes()
             + self.parent_times.len() as u64 * size_of::<(u64, i64)>() as u64
-            + self.extents.len() as u64 * EXTENT_ROW_BYTES
+            + (self.extents.len() + self.reservations.count_rows()) as u64 * EXTENT_ROW_BYTES
             + self.segments.len() as u64 * TABLE_ROW_BYTES
             + self.variable_bytes
     }
@@ -252,6 +257,7 @@ impl TrashTables {
     pub fn remove_inode(&mut self, inode: InodeId) -> Option<DeletedInode> {
         let record = self.inodes.remove(&inode)?;
         self.queue.remove(&(record.change_time_ns as u64));
+        self.reservations.remove_range(inode, 0..u64::MAX);
         let details = self.details.remove(&inode);
         self.variable_bytes -= details
             .as_ref()
@@ -370,6 +376,7 @@ impl TrashTables {
                     .flatten()
                     .map(TrashRecord::ParentTimes),
             )
+            .chain(self.reservations.into_rows().map(TrashRecord::Reservation))
     }
 
     /// Returns whether the record is valid.
@@ -390,6 +397,7 @@ impl TrashTables {
             TrashRecord::ParentTimes(page) => return self.parent_times.append_page(page),
             TrashRecord::Details(id, details) => self.insert_details(id, details),
             TrashRecord::Segment(id, row) => self.insert_segment(id, row),
+            TrashRecord::Reservation((id, range)) => self.reservations.restore_row(id, range),
             TrashRecord::Pin(record) => self.pins.restore_record(record),
         }
         true

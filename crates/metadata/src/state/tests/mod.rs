@@ -9,6 +9,7 @@ mod longevity;
 mod namespace_model;
 mod preconditions;
 mod quotas;
+mod restores;
 mod retained_requests;
 mod stored_logs;
 mod transactions;

@@ -173,6 +173,7 @@ fn unlink_and_restore_correct_the_tree_only_from_v4() {
             parent: InodeId::ROOT,
             name: "file".into(),
             time_ns: shard.time.to_nanoseconds() as u64,
+            options: None,
         };
         shard
             .run_operation::<()>(Operation::Restore(request))

@@ -1,0 +1,27 @@
+# K914: `trash restore` lost a file's reservation
+
+## Found by
+
+An independent model-run test of the trash.
+
+## Symptom
+
+A restored file no longer had the space that `fallocate` had reserved, and the restore succeeded. A write to that range could then get `ENOSPC`.
+
+## Cause
+
+A deletion released the reserved ranges, and the trash kept only the extents.
+
+## Fix
+
+The trash keeps the ranges, which hold no space there. A restore holds their space as `fallocate` does. The exception of [K667](K667-restore-takes-reserved-space.md) for a cluster without promises does not apply, since the ranges are one.
+
+If only the data fits, the file returns without them, and the restore names it and exits with 1. Refusing it would leave data in a trash that a full cluster soon reclaims.
+
+## Cost
+
+A row in the trash for each range, from the rules `V8` on. A file whose reservation does not fit waits 4 s. One that fits can take space that later files of the same restore need; they stay in the trash and are named.
+
+## Tests
+
+`trash/restore_keeps_reservation` fails without the fix. `restore_returns_random_reservations_from_v8_unless_it_drops_them` also checks the snapshots and the rules `V7`.

@@ -52,6 +52,10 @@ pub fn authorize_peer(channel: &Channel) -> Result<()> {
     let process_id =
         read_process_id(&pidfd).context("the command must run in the mount's pid namespace")?;
     let peer = process_id.to_string();
+    // A process can gain capabilities in a new user namespace, but cannot return from it. So they are those
+    // of the namespace that it has afterwards, or of an ancestor.
+    let [peer_status, own_status] =
+        [&peer, "self"].map(|process| Status::from_file(format!("/proc/{process}/status")));
     for (name, description) in SHARED_LINKS {
         // A kernel without user namespaces has no such link for either process.
         ensure!(
@@ -59,8 +63,6 @@ pub fn authorize_peer(channel: &Channel) -> Result<()> {
             "the command must run in the mount's {description}, and the mount must be able to inspect it"
         );
     }
-    let [peer_status, own_status] =
-        [&peer, "self"].map(|process| Status::from_file(format!("/proc/{process}/status")));
     let (peer_status, own_status) = (peer_status?, own_status?);
     let is_administrator =
         CapabilitySet::from_bits_retain(peer_status.capeff).contains(CapabilitySet::SYS_ADMIN);

@@ -89,8 +89,8 @@ impl UnguardedSupervisor {
         Ok(set_descriptor_passing(&listener, is_enabled)?)
     }
 
-    fn request_upgrade(&self, executable: &OwnedFd) -> Result<u32> {
-        let channel = Channel::connect(self.address.as_bytes())?;
+    /// `channel` is this process's only connection to the supervisor.
+    fn send_request(&self, channel: &Channel, executable: &OwnedFd) -> Result<u32> {
         let is_own_connection = |socket: &OwnedFd| {
             getsockopt(socket, sockopt::PeerCredentials)
                 .is_ok_and(|peer| peer.pid() == getpid().as_raw_pid())
@@ -99,7 +99,7 @@ impl UnguardedSupervisor {
             if let Some(socket) = self.find_socket(is_own_connection)? {
                 set_descriptor_passing(&socket, true)?;
                 drop(socket);
-                return send_upgrade_request(&channel, executable.as_fd());
+                return send_upgrade_request(channel, executable.as_fd());
             }
             match channel.receive_message::<UpgradeReply>(MsgFlags::MSG_DONTWAIT) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
@@ -155,6 +155,17 @@ pub fn guard_supervisor(address: &str) -> String {
     })
 }
 
+/// Does the work of a relay for the supervisor behind `channel`. The caller needs `CAP_SYS_PTRACE`.
+pub fn request_guarded_upgrade(
+    channel: &Channel,
+    address: &str,
+    executable: &OwnedFd,
+) -> Result<u32> {
+    let process_id = getsockopt(&channel.0, sockopt::PeerCredentials)?.pid();
+    let supervisor = UnguardedSupervisor::open(Pid::from_raw(process_id), address)?;
+    supervisor.send_request(channel, executable)
+}
+
 /// `value` is that of [`RELAY_VARIABLE`].
 pub fn run_relay(value: &str, mount_point: &Path) -> Result<()> {
     let channel = Channel(io::stdin().as_fd().try_clone_to_owned()?);
@@ -163,7 +174,8 @@ pub fn run_relay(value: &str, mount_point: &Path) -> Result<()> {
         let supervisor = UnguardedSupervisor::open(Pid::from_raw(process_id.parse()?), address)?;
         let request = channel.receive_message(MsgFlags::empty())?;
         let (ControlRequest::Upgrade, mut files) = request.context("the command has ended")?;
-        let worker_id = supervisor.request_upgrade(&take_descriptor(&mut files)?)?;
+        let connection = Channel::connect(address.as_bytes())?;
+        let worker_id = supervisor.send_request(&connection, &take_descriptor(&mut files)?)?;
         // After a rollback, no worker starts relays.
         if read_control_address(mount_point).is_ok_and(|actual| actual == address.as_bytes()) {
             supervisor.set_listener_passing(true)?;

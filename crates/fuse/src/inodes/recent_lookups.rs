@@ -184,16 +184,27 @@ impl RenameDetector {
     }
 
     /// A rename between two links of one file does nothing. A single link that moves between the queries
-    /// of its names also sets the change time.
+    /// of its names also sets the change times of the file and of the target's directory. A user without
+    /// write permission there can set only the first.
     async fn has_both_links(
         &self, attributes: &Attributes, source: &Location, target: &Location,
     ) -> bool {
         let (nodes, inode) = (&self.0.nodes, attributes.inode);
         let compare_links = async {
-            nodes.is_at_location(inode, source).await
-                && nodes.is_at_location(inode, target).await
-                && (nodes.client.get_attributes(inode).await)
-                    .is_ok_and(|latest| latest.change_time == attributes.change_time)
+            for witness in [inode, nodes.get_inode(target.0)] {
+                let get_time =
+                    async || Some(nodes.client.get_attributes(witness).await.ok()?.change_time);
+                let earlier_time = get_time().await;
+                if !nodes.is_at_location(inode, source).await
+                    || !nodes.is_at_location(inode, target).await
+                {
+                    return false;
+                }
+                if earlier_time.is_some() && get_time().await == earlier_time {
+                    return true;
+                }
+            }
+            false
         };
         attributes.kind != FileKind::Directory
             && attributes.link_count > 1

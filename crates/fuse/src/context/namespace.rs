@@ -68,20 +68,44 @@ fn parse_covered_names(mountinfo: &[u8], device: (u32, u32)) -> BTreeSet<Bytes> 
 }
 
 impl Caller {
-    /// Returns the node of `descriptor`, unless that is closed, unknown or not on `device`.
-    pub fn find_descriptor_node(self, descriptor: u32, device: (u32, u32)) -> Option<INodeNo> {
+    /// Returns a reference to the file of `descriptor`, its mount id and its node.
+    fn open_descriptor(
+        self, descriptor: u32, device: (u32, u32),
+    ) -> Option<(OwnedFd, u64, INodeNo)> {
         // Another thread can replace the caller's descriptor between the two queries.
         let flags = OFlags::PATH | OFlags::CLOEXEC;
         let file =
             rustix::fs::open(self.get_descriptor_link(descriptor), flags, Mode::empty()).ok()?;
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let status = rustix::fs::statx(&file, "", flags, StatxFlags::empty()).ok()?;
+        let status = rustix::fs::statx(&file, "", flags, StatxFlags::MNT_ID).ok()?;
         if (status.stx_dev_major, status.stx_dev_minor) != device {
             return None;
         }
         // The kernel's inode number is ambiguous: it is the inode id after a `LOOKUP`, and else `st_ino`.
         // A mount that cannot be exported (Linux 6.9) needs `AT_HANDLE_FID`, which is invalid before 6.5.
-        read_node(&file, libc::AT_HANDLE_FID).or_else(|| read_node(&file, 0))
+        let node = read_node(&file, libc::AT_HANDLE_FID).or_else(|| read_node(&file, 0))?;
+        Some((file, status.stx_mnt_id, node))
+    }
+
+    /// Returns the node of `descriptor`, unless that is closed, unknown or not on `device`.
+    pub fn find_descriptor_node(self, descriptor: u32, device: (u32, u32)) -> Option<INodeNo> {
+        (self.open_descriptor(descriptor, device)).map(|(.., node)| node)
+    }
+
+    /// Returns the node of `descriptor`, and at least the names of its entries that a mount covers. Those
+    /// are unknown unless the descriptor's mount is below the caller's root directory, in its namespace.
+    pub fn inspect_descriptor(
+        self, descriptor: u32, device: (u32, u32),
+    ) -> Option<(INodeNo, Option<BTreeSet<Bytes>>)> {
+        // The open file keeps its mount id from being reused.
+        let (_file, mount_id, node) = self.open_descriptor(descriptor, device)?;
+        let (mountinfo, prefix) = (self.read_mountinfo()?, format!("{mount_id} "));
+        let is_listed = (mountinfo.split(|byte| *byte == b'\n'))
+            .any(|line| line.starts_with(prefix.as_bytes()));
+        Some((
+            node,
+            is_listed.then(|| parse_covered_names(&mountinfo, device)),
+        ))
     }
 
     /// Lists the descriptors on `device` with their nodes, lazily and starting with the highest.
@@ -91,12 +115,15 @@ impl Caller {
             .filter_map(move |number| Some((number, self.find_descriptor_node(number, device)?)))
     }
 
-    /// Lists the names that a mount covers in some directory of `device`, in the caller's mount namespace.
+    /// Lists the names that a mount covers in some directory of `device` below the caller's root directory.
     pub fn list_covered_names(self, device: (u32, u32)) -> Option<BTreeSet<Bytes>> {
+        Some(parse_covered_names(&self.read_mountinfo()?, device))
+    }
+
+    fn read_mountinfo(self) -> Option<Vec<u8>> {
         let mut path = self.get_descriptor_link(0);
         path.pop();
-        let mountinfo = std::fs::read(path.with_file_name("mountinfo")).ok()?;
-        Some(parse_covered_names(&mountinfo, device))
+        std::fs::read(path.with_file_name("mountinfo")).ok()
     }
 
     /// Whether Landlock may restrict the caller, which `/proc` does not show. It needs `no_new_privs`, so

@@ -25,8 +25,6 @@ pub struct BatchAuthority<'a> {
     device: (u32, u32),
     /// They are the caller's own, and not those of an overlay's mounter.
     pub credentials: Credentials,
-    /// An ordinary call on such a name may reach another mount, or fail with `EBUSY`.
-    pub covered_names: BTreeSet<Bytes>,
     pub may_be_sandboxed: bool,
 }
 
@@ -36,21 +34,17 @@ impl<'a> BatchAuthority<'a> {
     ) -> RequestResult<Self> {
         let caller = requester.caller.ok_or(Errno::EOPNOTSUPP)?;
         let device = permissions.calls.kernel.loopback.mount_point.device;
-        let (credentials, covered_names, may_be_sandboxed) = run_kernel_call(move || {
-            let (credentials, names) = (
-                requester.read_credentials(),
-                caller.list_covered_names(device),
-            );
-            Ok((credentials, names, caller.may_be_sandboxed()))
-        })
-        .await?;
-        let covered_names = covered_names.filter(|_| credentials.is_complete);
+        let (credentials, may_be_sandboxed) =
+            run_kernel_call(move || Ok((requester.read_credentials(), caller.may_be_sandboxed())))
+                .await?;
+        if !credentials.is_complete {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
         Ok(Self {
             permissions,
             caller,
             device,
             credentials,
-            covered_names: covered_names.ok_or(Errno::EOPNOTSUPP)?,
             may_be_sandboxed,
         })
     }
@@ -59,7 +53,7 @@ impl<'a> BatchAuthority<'a> {
     pub async fn find_descriptor(&self, node: INodeNo) -> RequestResult<Option<u32>> {
         let (caller, device) = (self.caller, self.device);
         let call = (caller.read_system_call(SLEEP_TIMEOUT).await)
-            .filter(|call| call.number == libc::SYS_fgetxattr);
+            .filter(|call| matches!(call.number, libc::SYS_fgetxattr | libc::SYS_fsetxattr));
         run_kernel_call(move || {
             Ok(match call.map(|call| call.arguments[0] as u32) {
                 Some(number) => {
@@ -70,6 +64,24 @@ impl<'a> BatchAuthority<'a> {
             })
         })
         .await
+    }
+
+    /// Returns the caller's descriptor of the directory `node`, and the names in it that a mount may cover.
+    /// An ordinary call on such a name reaches another mount, or fails with `EBUSY`.
+    pub async fn inspect_directory(&self, node: INodeNo) -> RequestResult<(u32, BTreeSet<Bytes>)> {
+        let number = self.find_descriptor(node).await?.ok_or(Errno::EOPNOTSUPP)?;
+        match self.inspect_descriptor(number).await? {
+            (actual, Some(covered_names)) if actual == node => Ok((number, covered_names)),
+            _ => Err(Errno::EOPNOTSUPP.into()),
+        }
+    }
+
+    async fn inspect_descriptor(
+        &self, number: u32,
+    ) -> RequestResult<(INodeNo, Option<BTreeSet<Bytes>>)> {
+        let (caller, device) = (self.caller, self.device);
+        let result = run_kernel_call(move || Ok(caller.inspect_descriptor(number, device))).await?;
+        Ok(result.ok_or(Errno::EOPNOTSUPP)?)
     }
 
     /// Fails unless the caller has a descriptor of each of `inodes`.
@@ -91,13 +103,14 @@ impl<'a> BatchAuthority<'a> {
         &self, token: u64, sources: Vec<(&Bytes, InodeId)>,
     ) -> RequestResult<Vec<InodeId>> {
         let PermissionChecker { client, nodes, .. } = self.permissions;
-        let (caller, device) = (self.caller, self.device);
         let number = u32::try_from(token).map_err(|_| Errno::EOPNOTSUPP)?;
-        let node = run_kernel_call(move || Ok(caller.find_descriptor_node(number, device))).await?;
-        let node = node.ok_or(Errno::EOPNOTSUPP)?;
+        let (node, covered_names) = self.inspect_descriptor(number).await?;
         let inode = nodes.resolve_alias(node);
         if sources.iter().all(|(_, source)| *source == inode) {
             return Ok(vec![inode]);
+        }
+        if covered_names.is_none_or(|names| sources.iter().any(|(name, _)| names.contains(*name))) {
+            return Err(Errno::EOPNOTSUPP.into());
         }
         (self
             .permissions

@@ -24,6 +24,7 @@ use tokio::sync::Semaphore;
 use crate::cache::pages::WHOLE_FILE;
 use crate::context::RequestContext;
 use crate::convert::RequestResult;
+use crate::kernel::notify::run_kernel_call;
 use crate::requests::batch_authority::BatchAuthority;
 use crate::requests::permissions::{PermissionChecker, STICKY_BIT};
 use crate::requests::privileges::SETGID;
@@ -77,9 +78,10 @@ impl Batches<'_> {
             .and_then(|text| text.parse().ok());
         let authority = BatchAuthority::inspect_caller(self.0, requester).await?;
         // Landlock does not check the open of an `O_PATH` descriptor.
-        let descriptor = authority.find_descriptor(node).await?;
-        let descriptor =
-            (descriptor.filter(|_| !authority.may_be_sandboxed)).ok_or(Errno::EOPNOTSUPP)?;
+        if authority.may_be_sandboxed {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
+        let (descriptor, covered_names) = authority.inspect_directory(node).await?;
         let access = Access::READ_OK | Access::EXEC_OK;
         (self
             .0
@@ -89,7 +91,7 @@ impl Batches<'_> {
             count_fitting_entries(entries.iter().map(|entry| &entry.name))
         };
         let (directory, cookie) = (nodes.get_inode(node), cookie.ok_or(Errno::EINVAL)?);
-        for name in authority.covered_names {
+        for name in covered_names {
             match client.look_up(directory, name).await {
                 Err(Error::File(FileError::NotFound)) => {}
                 _ => return Err(Errno::EOPNOTSUPP.into()),
@@ -132,8 +134,11 @@ impl Batches<'_> {
             .check_current_access(&credentials, node, Access::EXEC_OK))
         .await?;
         // The ordinary calls cannot seal, so an unknown caller is not refused.
-        if let Ok(authority) = BatchAuthority::inspect_caller(self.0, requester).await
-            && (names.iter()).any(|name| authority.covered_names.contains(name))
+        let device = self.0.calls.kernel.loopback.mount_point.device;
+        if let Some(caller) = requester.caller
+            && let Some(covered_names) =
+                run_kernel_call(move || Ok(caller.list_covered_names(device))).await?
+            && (names.iter()).any(|name| covered_names.contains(name))
             && !requester.has_global_capability(CapabilitySet::SYS_ADMIN)
         {
             return Err(Errno::EXDEV.into());
@@ -168,8 +173,9 @@ impl Batches<'_> {
             .filter(|batch| batch.directory == parent);
         let batch = batch.ok_or(Errno::EINVAL)?;
         let authority = BatchAuthority::inspect_caller(self.0, requester).await?;
+        let (_, covered_names) = authority.inspect_directory(node).await?;
         if authority.may_be_sandboxed
-            || (batch.changes.iter()).any(|(name, _)| authority.covered_names.contains(name))
+            || (batch.changes.iter()).any(|(name, _)| covered_names.contains(name))
         {
             return Err(Errno::EOPNOTSUPP.into());
         }

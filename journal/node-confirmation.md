@@ -18,7 +18,7 @@ two answers for Raft, half of the seeds for a recovery, fresh answers while the 
 | A recovery fences first and restores afterwards | An interrupted command would leave a group that is fenced and has no successor |
 | **Three witnesses, a lease of 8 s, a majority of recorded members** | Chosen. By calculation 468 calls a second at 80 nodes; not measured |
 
-One witness would do, but it might hold a revoked node certificate and claim a fresh majority, so a node needs two. For the same reason a member counts only at its recorded address or at a seed.
+One witness would do, but it might hold a revoked node certificate and claim a fresh majority, so a node needs two. For the same reason a member counts only at its recorded address, at a seed, or [with a certificate that names it](bugs/K236-changed-addresses-block-map-leader.md).
 
 The members omit lost nodes, so a minority with the map's quorum could declare the others lost and become a majority. A node therefore adopts a new list only after majorities of the old and of the
 new one have answered requests that were sent after it saw that list. The second condition keeps an old map from a recovery from naming nodes that no longer exist.

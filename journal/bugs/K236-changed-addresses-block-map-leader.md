@@ -16,12 +16,20 @@ Seven of 12 nodes, none a voter of the map, got new addresses while the cluster 
 
 The leader also announced itself to the senders of those heartbeats.
 
-## Regression (open)
+## Regression
 
-The confirmation of each node by a majority has replaced that wait. It counts a node only at its recorded address or at a seed, because a certificate proves a role and no node id.
-Otherwise one holder of a revoked certificate could answer for a majority, and keep an isolated node from learning of the revocation. So half of the nodes can change their addresses at once only together with `seeds`.
-An unaided start needs certificates that name their node.
+The confirmation of each node by a majority replaced that wait. It counted a node only at its recorded address or at a seed, because a certificate proved a role and no node id.
+Otherwise one holder of a revoked certificate could answer for a majority, and keep an isolated node from learning of the revocation. The test was changed to edit `seeds`, which a model-run review of weakened tests found.
 
-## Test
+## Second fix
 
-`tests/regressions/scenarios/voters/map_leader_serves_after_changed_addresses.py`.
+`init` has always named a node's certificate `node-ID`. A node that lacks a recent confirmation now also calls the addresses from which it was called, without a relay. Such an answer counts only if the server's certificate names the member that it claims to be,
+so one revoked certificate is one vote, as at its recorded address. Its record is ignored until such answers complete a majority, or a revoked node could plant revocations on an isolated one.
+
+## Cost
+
+A node keeps up to 4,096 callers' addresses for 8 s each. Certificates with other names still need `seeds`.
+
+## Tests
+
+`voters/map_leader_serves_after_changed_addresses` no longer edits `seeds`. `moved_members_are_admitted_only_with_their_own_certificates_and_as_a_majority` checks the count.

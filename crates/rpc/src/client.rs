@@ -13,8 +13,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ use crate::frame::{Batch, Frame, FrameKind, FrameReader, create_protocol_error};
 use crate::link::RateLimit;
 use crate::relay::{RelayTable, relay_call};
 use crate::saturation::{BusyServers, LinkDirection};
-use crate::{Connection, Network, VersionPolicy};
+use crate::{Connection, Network, Peer, VersionPolicy};
 
 /// Covers connecting, authentication and the version exchange.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -177,6 +177,21 @@ impl RpcClient {
             .call_with_payload(address, request, Vec::new(), timeout)
             .await?;
         Ok(response)
+    }
+
+    /// Like [`Self::call`], but uses no relay, and also returns the identity of the server.
+    pub async fn call_directly<R: Request>(
+        &self,
+        address: &Address,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<(R::Response, Peer)> {
+        self.check_precondition()?;
+        let channel = self.get_channel(address, R::TRAFFIC_CLASS);
+        let frame = Frame::encode(R::METHOD, FrameKind::Request, request, Vec::new())?;
+        let (body, _) = (channel.exchange_frames(frame, R::IS_POINT_READ, timeout, None)).await?;
+        let server = channel.calls.server.get().expect("the server has replied");
+        Ok((codec::decode(&body)?, *server))
     }
 
     /// Like [`Self::call`]. The handler receives the concatenation of `payload`.
@@ -324,7 +339,7 @@ impl Channel {
     }
 
     pub fn is_connected(&self) -> bool {
-        self.calls.is_connected.load(Ordering::Relaxed)
+        self.calls.server.get().is_some()
     }
 
     pub async fn exchange_frames(
@@ -357,7 +372,8 @@ impl Channel {
 struct CallTable {
     state: Mutex<CallState>,
     send_loop: AtomicWaker,
-    is_connected: AtomicBool,
+    /// Set once the connection is established.
+    server: OnceLock<Peer>,
     received_bytes: AtomicU64,
     /// When payloads last kept the connection busy, in either direction.
     progress_time: Mutex<Option<Instant>>,
@@ -587,7 +603,7 @@ async fn run_connection(
     )
     .await
     .map_err(|_| io::Error::other(format!("no connection within {CONNECT_TIMEOUT:?}")))??;
-    calls.is_connected.store(true, Ordering::Relaxed);
+    calls.server.get_or_init(|| connection.peer);
     let link = connection.link.clone();
     connection
         .run(|reader, writer| {

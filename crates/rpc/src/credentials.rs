@@ -199,12 +199,10 @@ impl CertificateInfo {
         let serial = u64::try_from(&certificate.serial).map_err(|_| {
             CredentialsError::Invalid(format!("serial {} exceeds 64 bits", certificate.serial))
         })?;
+        let name = get_text(subject.iter_common_name().next());
         Ok(Self {
-            name: get_text(subject.iter_common_name().next()).to_owned(),
-            peer: Peer {
-                role,
-                serial: CertificateSerial(serial),
-            },
+            name: name.to_owned(),
+            peer: Peer::new(role, CertificateSerial(serial), name),
             expiry_time: certificate.validity().not_after.to_datetime().into(),
         })
     }

@@ -6,7 +6,7 @@ use std::{fmt, io};
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use shinglefs_protocol::{Address, Role};
+use shinglefs_protocol::{Address, NodeId, Role};
 use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
 
 use crate::Link;
@@ -43,6 +43,16 @@ impl fmt::Display for CertificateSerial {
 pub struct Peer {
     pub role: Role,
     pub serial: CertificateSerial,
+    /// The node that the certificate names, if it has that role and a name of the form `node-ID`.
+    pub node: Option<NodeId>,
+}
+
+impl Peer {
+    pub(crate) fn new(role: Role, serial: CertificateSerial, name: &str) -> Self {
+        let id = name.strip_prefix("node-").filter(|_| role == Role::Node);
+        let node = id.and_then(|id| id.parse().ok()).map(NodeId);
+        Self { role, serial, node }
+    }
 }
 
 pub struct Connection {

@@ -8,10 +8,12 @@
 //!   records of a majority. So that long after a majority has stored a fact, no node acts without it.
 //! - The members change only with the answers of a majority of the old and of the new ones. So a
 //!   minority that has the cluster map's quorum cannot declare the majority lost.
+//! - An address that neither a record, a map nor the seeds name has no effect, unless its certificate
+//!   names a member, and such members complete a majority.
 
 mod quorum;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +27,7 @@ use shinglefs_protocol::cluster::{ClusterMap, NodeLiveness};
 use shinglefs_protocol::{Address, Error, NodeId, Result, codec, define_requests};
 use shinglefs_replication::{FilesystemRecord, MemberList, NodeRecord, ReplicaHost, VOTER_COUNT};
 use shinglefs_routing::ClusterClient;
-use shinglefs_rpc::Router;
+use shinglefs_rpc::{Peer, Router};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 use twox_hash::XxHash3_64;
@@ -39,6 +41,7 @@ const MAX_AGE_WITH_WITNESSES: Duration = Duration::from_secs(3);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const WITNESS_COUNT: usize = 3;
+const MAX_CALLER_COUNT: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 struct FetchRecord {
@@ -88,6 +91,8 @@ struct State {
     /// the next `create` may replace that filesystem.
     peer_record: NodeRecord,
     peer_addresses: BTreeSet<Address>,
+    /// The last request from each address that is no member's. Members may have moved there.
+    caller_times: BTreeMap<Address, Instant>,
     /// The members of the latest map, and since when this node has known them.
     proposed_members: Option<(MemberList, Instant)>,
     majority_time: Option<Instant>,
@@ -145,6 +150,7 @@ impl RecordExchange {
                 quorum: Quorum::new(config.node, &config.seeds, destroyed_addresses),
                 peer_record: NodeRecord::default(),
                 peer_addresses: config.seeds.iter().cloned().collect(),
+                caller_times: BTreeMap::new(),
                 proposed_members: None,
                 majority_time: None,
             }),
@@ -213,9 +219,15 @@ impl RecordExchange {
             self.peer_start.notify_one();
         }
         let mut peer_addresses = BTreeSet::new();
-        if self.get_members(&state).addresses.is_empty() {
+        let members = self.get_members(&state).addresses;
+        if members.is_empty() {
             state.peer_addresses.insert(address);
             peer_addresses.clone_from(&state.peer_addresses);
+        } else if members.values().all(|member| *member != address)
+            && !state.peer_addresses.contains(&address)
+            && state.caller_times.len() < MAX_CALLER_COUNT
+        {
+            state.caller_times.insert(address, Instant::now());
         }
         let (record, environment) = (self.host.get_node_record(), &self.confirmation.environment);
         RecordReply {
@@ -228,8 +240,31 @@ impl RecordExchange {
         }
     }
 
-    fn handle_reply(&self, address: Address, request_time: Instant, reply: RecordReply) {
+    /// `server` is `Some` if `address` is one of [`State::caller_times`].
+    fn handle_reply(
+        &self,
+        address: Address,
+        request_time: Instant,
+        reply: RecordReply,
+        server: Option<Peer>,
+    ) {
         let mut state = self.state.lock();
+        let answer = Answer {
+            node: reply.node,
+            time: request_time,
+            majority_time: (reply.majority_age).and_then(|age| request_time.checked_sub(age)),
+            is_certified: server.is_some_and(|server| server.node == Some(reply.node)),
+        };
+        if server.is_some() {
+            let members = self.get_members(&state);
+            let proposed = state.proposed_members.iter().map(|(list, _)| list);
+            let is_named = (proposed.chain([&members]))
+                .any(|list| list.addresses.values().any(|member| *member == address));
+            let start_time = request_time.checked_sub(CALL_TIMEOUT);
+            if !is_named && !state.quorum.admit_moved_node(answer, &members, start_time) {
+                return;
+            }
+        }
         if let Some(record) = &reply.record {
             self.update_record(|own_record| own_record.merge(record));
             if self.host.get_node_record().filesystem.is_none() {
@@ -237,11 +272,6 @@ impl RecordExchange {
             }
         }
         state.peer_addresses.extend(reply.peer_addresses);
-        let answer = Answer {
-            node: reply.node,
-            time: request_time,
-            majority_time: (reply.majority_age).and_then(|age| request_time.checked_sub(age)),
-        };
         state.quorum.record_answer(address, answer);
         self.update_lease(&mut state);
     }
@@ -273,6 +303,9 @@ impl RecordExchange {
         let mut state = self.state.lock();
         self.update_lease(&mut state);
         let members = self.get_members(&state).addresses;
+        state.caller_times.retain(|address, time| {
+            time.elapsed() < CONFIRMATION_LEASE && members.values().all(|member| member != address)
+        });
         let is_up =
             |node| (map.nodes.get(node)).is_some_and(|info| info.liveness == NodeLiveness::Up);
         let witnesses = members.iter().filter(|(node, _)| is_up(*node));
@@ -286,6 +319,7 @@ impl RecordExchange {
             addresses.extend(proposed.flat_map(|(list, _)| list.addresses.values().cloned()));
             if members.is_empty() || !self.confirmation.is_younger_than(MAX_AGE_WITH_WITNESSES) {
                 addresses.extend(state.peer_addresses.iter().cloned());
+                addresses.extend(state.caller_times.keys().cloned());
             }
             addresses.extend(members.into_values());
         }
@@ -318,8 +352,14 @@ impl RecordExchange {
                         sender_address: self.config.address.clone(),
                         known_digest,
                     };
+                    let is_caller = self.state.lock().caller_times.contains_key(&address);
                     calls.push(async move {
-                        let result = rpc.call(&address, &request, CALL_TIMEOUT).await;
+                        let result = match is_caller {
+                            true => (rpc.call_directly(&address, &request, CALL_TIMEOUT).await)
+                                .map(|(reply, server)| (reply, Some(server))),
+                            false => (rpc.call(&address, &request, CALL_TIMEOUT).await)
+                                .map(|reply| (reply, None)),
+                        };
                         (address, start_time, result)
                     });
                 }
@@ -346,7 +386,7 @@ impl RecordExchange {
                     Some((address, time, result)) = calls.next() => {
                         pending_addresses.remove(&address);
                         match result {
-                            Ok(reply) => self.handle_reply(address, time, reply),
+                            Ok((reply, server)) => self.handle_reply(address, time, reply, server),
                             Err(error) => last_call_error = Some(error),
                         }
                     }

@@ -33,6 +33,8 @@ pub(super) struct Answer {
     pub time: Instant,
     /// When a majority last answered that node itself.
     pub majority_time: Option<Instant>,
+    /// Whether the server's certificate names `node`.
+    pub is_certified: bool,
 }
 
 pub(super) struct Quorum {
@@ -41,6 +43,8 @@ pub(super) struct Quorum {
     /// The operator has declared that these never return. One that answers counts again.
     destroyed_addresses: BTreeSet<Address>,
     answers: BTreeMap<Address, Answer>,
+    /// When each member last proved its id at an address that no record names.
+    move_times: BTreeMap<NodeId, Instant>,
 }
 
 /// The latest answer of each node that counts towards a majority.
@@ -58,12 +62,38 @@ impl Quorum {
             seeds: seeds.iter().cloned().collect(),
             destroyed_addresses: destroyed_addresses.iter().cloned().collect(),
             answers: BTreeMap::new(),
+            move_times: BTreeMap::new(),
         }
     }
 
     pub fn record_answer(&mut self, address: Address, answer: Answer) {
         self.destroyed_addresses.remove(&address);
         self.answers.insert(address, answer);
+    }
+
+    /// Records `answer` from an address that only its own requests have named. Returns whether the
+    /// answers since `start_time`, of this kind or counted, are a majority of `members`. Until then its
+    /// record must be ignored, because its certificate may be revoked.
+    pub fn admit_moved_node(
+        &mut self,
+        answer: Answer,
+        members: &MemberList,
+        start_time: Option<Instant>,
+    ) -> bool {
+        let counted_nodes = self.list_counted_members(members);
+        if !answer.is_certified || !counted_nodes.contains(&answer.node) {
+            return false;
+        }
+        self.move_times.insert(answer.node, answer.time);
+        let tally = self.count_answers(members);
+        let times = (tally
+            .answers
+            .iter()
+            .map(|answer| (answer.node, answer.time)))
+        .chain(self.move_times.clone());
+        let nodes = times.filter_map(|(node, time)| (Some(time) >= start_time).then_some(node));
+        let nodes = BTreeSet::from_iter(nodes.chain([self.own_node]));
+        nodes.intersection(&counted_nodes).count() > tally.member_count / 2
     }
 
     pub fn get_answer_time(&self, address: &Address) -> Option<Instant> {
@@ -85,9 +115,11 @@ impl Quorum {
         );
         let mut answers = BTreeMap::<NodeId, Answer>::new();
         for (address, &answer) in &self.answers {
-            // A certificate does not prove a node id, so only the operator may name a new address.
+            // Otherwise one holder of a revoked certificate could answer for a majority.
             let is_member = nodes.contains(&answer.node)
-                && (members.addresses[&answer.node] == *address || self.seeds.contains(address));
+                && (members.addresses[&answer.node] == *address
+                    || self.seeds.contains(address)
+                    || answer.is_certified);
             if (is_blank || is_member) && answer.node != self.own_node {
                 let latest = answers.entry(answer.node).or_insert(answer);
                 *latest = std::cmp::max_by_key(*latest, answer, |answer| answer.time);
@@ -159,6 +191,7 @@ mod tests {
                 node: NodeId(index),
                 time,
                 majority_time: None,
+                is_certified: false,
             };
             quorum.record_answer(get_address(index), answer);
         }
@@ -185,10 +218,35 @@ mod tests {
                 node: NodeId(2),
                 time,
                 majority_time: None,
+                is_certified: false,
             };
             quorum.record_answer(get_address(7), answer);
             assert_eq!(quorum.count_answers(&members).get_majority_time(), expected);
         }
+    }
+
+    #[test]
+    fn moved_members_are_admitted_only_with_their_own_certificates_and_as_a_majority() {
+        let (members, time) = (create_members(10), Instant::now());
+        let mut quorum = Quorum::new(NodeId(0), &[], &[]);
+        record_answers(&mut quorum, [1, 2], time);
+        let mut admit_node = |index, is_certified, start_time| {
+            let answer = Answer {
+                node: NodeId(index),
+                time,
+                majority_time: None,
+                is_certified,
+            };
+            quorum.admit_moved_node(answer, &members, Some(start_time))
+        };
+        assert!((3..10).all(|index| !admit_node(index, false, time)));
+        assert!(
+            [2, 3, 3, 4, 10]
+                .iter()
+                .all(|&index| !admit_node(index, true, time))
+        );
+        assert!(!admit_node(5, true, time + Duration::from_secs(1)));
+        assert!(admit_node(5, true, time));
     }
 
     #[test]
@@ -200,6 +258,7 @@ mod tests {
                 node: NodeId(index),
                 time: time + Duration::from_secs(2),
                 majority_time: Some(time + Duration::from_secs(index.into())),
+                is_certified: false,
             };
             quorum.record_answer(get_address(index), answer);
             let tally = quorum.count_answers(&members);

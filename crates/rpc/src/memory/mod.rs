@@ -188,10 +188,7 @@ impl MemoryNetwork {
         Arc::new(MemoryHost {
             network: self.clone(),
             name: name.into(),
-            identity: Peer {
-                role,
-                serial: CertificateSerial(state.host_count),
-            },
+            identity: Peer::new(role, CertificateSerial(state.host_count), name),
         })
     }
 

@@ -1,15 +1,12 @@
 # Bug: K236
 """Seven nodes of twelve, none a voter of the cluster map, get new addresses while the cluster is
-stopped. A certificate proves no node id, so `status` must ask for those addresses in `seeds`, and
-the cluster must serve once they are there. Its map's leader used to call only the old addresses.
+stopped. The voters keep their `seeds`. All twelve start, and the cluster must serve unaided.
 
 --control changes five addresses.
 """
 
 import glob
-import json
 
-from harness.calls import wait_until
 from harness.files import read_text, write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
@@ -26,14 +23,6 @@ def check_cluster(cluster):
             text = read_text(path).replace(f'"{address}"', f'"{host}:{int(port) + 100}"')
             write_file(path, text.encode())
     cluster.start_nodes(cluster.nodes)
-    if not IS_CONTROL:
-        if not wait_until(lambda: "`seeds`" in cluster.format_status(), 45):
-            return f"the status does not name `seeds`: {cluster.format_status()}"
-        cluster.stop_nodes(cluster.nodes)
-        seeds = json.dumps(list(map(cluster.get_address, cluster.nodes)))
-        for node in cluster.nodes:
-            cluster.edit_config(node, r"^seeds = \[[^]]*]", f"seeds = {seeds}")
-        cluster.start_nodes(cluster.nodes)
     if cluster.run_admin("wait-healthy --timeout 45")[0]:
         return f"all nodes run, but after 45 s the cluster is {cluster.format_status()}"
     cluster.start_mount()

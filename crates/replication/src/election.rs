@@ -33,6 +33,8 @@ pub(crate) struct ElectionTimer {
     term: u64,
     /// Each such term advances this by [`STABLE_TERM_DURATION`].
     stable_time: Instant,
+    /// The term of the last granted pre-vote, and until when its request for a vote is expected.
+    pre_vote: Option<(u64, Instant)>,
 }
 
 impl ElectionTimer {
@@ -43,6 +45,7 @@ impl ElectionTimer {
             retry_factor: 1,
             term: 0,
             stable_time: Instant::now(),
+            pre_vote: None,
         }
     }
 
@@ -64,6 +67,19 @@ impl ElectionTimer {
     /// Starts no election within `delay`.
     pub fn postpone_election(&mut self, delay: Duration) {
         self.start_time = self.start_time.max(Instant::now() + delay);
+    }
+
+    /// Expects a request for a vote in `term` within `delay`.
+    pub fn record_pre_vote(&mut self, term: u64, delay: Duration) {
+        self.postpone_election(delay);
+        self.pre_vote = Some((term, Instant::now() + delay));
+    }
+
+    /// Returns the time until which a message from the leader of `term` must wait. It would renew the
+    /// lease, so a candidate that this replica has encouraged would depose that leader and still lose.
+    pub fn find_append_time(&self, term: u64) -> Option<Instant> {
+        let (pre_vote_term, time) = self.pre_vote?;
+        (term < pre_vote_term && Instant::now() < time).then_some(time)
     }
 
     /// Returns the time since the previous message, or zero if that came from another leader.

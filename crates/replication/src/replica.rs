@@ -10,7 +10,7 @@ use openraft::{EntryPayload, LinearizerOption};
 use parking_lot::{Mutex, RwLock};
 use shinglefs_protocol::{Error, GroupId, NodeId, Result};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Duration, Instant, timeout};
+use tokio::time::{Duration, Instant, sleep_until, timeout};
 
 use crate::contacts::Contacts;
 use crate::context::HostContext;
@@ -222,6 +222,10 @@ impl Replica {
     ) -> Result<AppendReply> {
         let raft = self.get_raft()?;
         let (start_time, vote) = (Instant::now(), request.vote);
+        let append_time = (self.election_timer.lock()).find_append_time(vote.leader_id.term);
+        if let Some(time) = append_time {
+            sleep_until(time).await;
+        }
         self.record_leader_contact();
         self.restart_election_timer(vote);
         self.raise_generations(generations)?;
@@ -277,6 +281,7 @@ impl Replica {
     ) -> Result<VoteResponse<RaftTypes>> {
         let raft = self.get_raft()?;
         self.check_candidate(request.last_log_id)?;
+        let term = request.vote.leader_id.term;
         let response = if is_pre_vote {
             raft.pre_vote(request).await
         } else {
@@ -285,13 +290,11 @@ impl Replica {
         let response = response.map_err(convert_raft_error)?;
         if response.vote_granted {
             // The candidate needs a round trip after a pre-vote, and a flush after a vote.
-            let config = &self.context.config;
-            let delay = if is_pre_vote {
-                config.get_heartbeat_interval()
-            } else {
-                config.leader_lease
-            };
-            self.election_timer.lock().postpone_election(delay);
+            let (config, mut timer) = (&self.context.config, self.election_timer.lock());
+            match is_pre_vote {
+                true => timer.record_pre_vote(term, config.get_heartbeat_interval()),
+                false => timer.postpone_election(config.leader_lease),
+            }
         }
         Ok(response)
     }

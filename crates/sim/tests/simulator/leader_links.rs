@@ -11,8 +11,8 @@ use crate::fixture::{get_log_level, get_seed};
 const MAX_CHECKPOINT_MS: u64 = 1500;
 
 /// Each of `kinds` hits the leader `delay_ms` after the barrier of one checkpoint.
-fn check_checkpoints(delay_ms: u64, kinds: &[NodeFaultKind]) {
-    check_fault_sets(kinds.len(), |index, group| {
+fn check_checkpoints(seed: u64, delay_ms: u64, kinds: &[NodeFaultKind]) {
+    check_fault_sets(seed, kinds.len(), |index, group| {
         vec![NodeFault {
             kind: kinds[index],
             node: group.leader.unwrap().0 as usize,
@@ -23,11 +23,12 @@ fn check_checkpoints(delay_ms: u64, kinds: &[NodeFaultKind]) {
 
 /// `list_faults` gets the index of each checkpoint, and the report of its shard.
 fn check_fault_sets(
+    seed: u64,
     checkpoint_count: usize,
     list_faults: impl Fn(usize, &GroupReport) -> Vec<NodeFault>,
 ) {
     let mut job = MainJob::start(MainJobOptions {
-        seed: get_seed(),
+        seed,
         shard_count: 1,
         background_mount_count: 0,
         log_level: get_log_level(),
@@ -47,25 +48,27 @@ fn check_fault_sets(
 #[test]
 fn checkpoint_keeps_its_limit_if_the_link_of_the_leader_becomes_slow() {
     let kinds = [45, 150, 250].map(|delay_ms| NodeFaultKind::SlowLink { delay_ms });
-    check_checkpoints(0, &kinds);
+    check_checkpoints(get_seed(), 0, &kinds);
 }
 
 #[test]
 fn checkpoint_keeps_its_limit_if_the_link_of_the_leader_becomes_lossy() {
     let kinds = [5, 10, 30].map(|percent| NodeFaultKind::LossyLink { percent });
-    check_checkpoints(0, &kinds);
+    check_checkpoints(get_seed(), 0, &kinds);
 }
 
 #[test]
 fn checkpoint_keeps_its_limit_if_the_delay_of_the_leader_jumps_by_a_lease() {
-    check_checkpoints(432, &[NodeFaultKind::SlowLink { delay_ms: 373 }]);
+    for seed in [get_seed(), get_seed() + 3] {
+        check_checkpoints(seed, 432, &[NodeFaultKind::SlowLink { delay_ms: 373 }]);
+    }
 }
 
 /// Each follower in turn is cut off, so that one of them is the successor.
 #[test]
 #[ignore = "K430 is open: with some seeds, a checkpoint takes up to 1.7 s"]
 fn checkpoint_keeps_its_limit_if_the_successor_of_a_paused_leader_is_cut_off_from_the_mounts() {
-    check_fault_sets(8, |index, group| {
+    check_fault_sets(get_seed(), 8, |index, group| {
         let mut followers = (group.voters.iter()).filter(|&&voter| Some(voter) != group.leader);
         let faults = [
             (NodeFaultKind::Pause, group.leader.unwrap()),

@@ -21,10 +21,12 @@ which a majority of the nodes has confirmed before the first poll.
 
 A node that returns becomes a member about a second after it can be chosen as a voter. The models have no witnesses; the rule that they check is unchanged, and only its count of silent witnesses differs.
 
-## What remains
+## Second fix
 
-The scenario failed in one of seven later runs, so it is marked. It cuts the power as soon as `status` shows the nodes as lost. By reading, the nodes' records drop them only in a later round of polls, about a second afterwards, and until then they still count. The failed run kept no logs, so that is not confirmed.
+The scenario still failed in one of seven runs. It cuts the power as soon as `status` shows the nodes as lost, and the nodes' records drop them about a second later. So the records overrode a log that was newer than they were.
+
+Both now carry the map's version, and the later one decides. A record therefore also adopts a later version with equal members, which costs each node one log record for each version of the map.
 
 ## Tests
 
-`voters/power_cut_waits_for_lost_nodes_without_replica`.
+`voters/power_cut_waits_for_lost_nodes_without_replica`, and `nodes_that_were_just_declared_lost_do_not_block_a_start`, which cuts the power within that second.

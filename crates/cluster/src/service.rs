@@ -121,10 +121,10 @@ impl Context {
         if let Ok((_, mut chunks)) = self.host.export_state(GroupId::ClusterMap, true).await
             && chunks.all(|chunk| state.restore_chunk(&chunk).is_ok())
         {
-            let seeds = self.config.seeds.iter();
-            let retired_seeds = seeds.filter(|seed| state.is_address_retired(seed));
-            self.host
-                .set_retired_seeds(retired_seeds.cloned().collect());
+            let addresses = state.map.nodes.values().map(|node| &node.address);
+            let addresses = addresses.chain(&self.config.seeds);
+            let addresses = addresses.filter(|address| state.is_address_retired(address));
+            (self.host).set_retired_addresses(addresses.cloned().collect(), state.map.version);
         }
     }
 

@@ -1,6 +1,6 @@
 //! What the replicas of one node share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use crate::config::ReplicationConfig;
 use crate::delay::DelayMonitor;
 use crate::directory::PeerDirectory;
 use crate::scrub::Scrubber;
-use crate::store::{Store, StoreError};
+use crate::store::{FilesystemRecord, Store, StoreError};
 use crate::types::Candidate;
 
 /// Each digest of a state occupies a core.
@@ -68,6 +68,20 @@ impl HostContext {
         Err(Error::InvalidRequest {
             reason: format!("{} is {}, expected {node}", self.address, self.node),
         })
+    }
+
+    /// Lists the addresses that the local log of the cluster map has retired. That log may be old and a
+    /// lost node may return, so a member list from the same or a later map overrides it.
+    pub fn list_retired_addresses(&self) -> BTreeSet<Address> {
+        let record = self.store.get_node_record();
+        let directory = self.directory.lock();
+        let mut addresses = directory.retired_addresses.clone();
+        if let Some(FilesystemRecord { members, .. }) = &record.filesystem
+            && members.map_version >= directory.logged_map_version
+        {
+            addresses.retain(|address| members.addresses.values().all(|other| other != address));
+        }
+        addresses
     }
 
     pub fn choose_candidate_address(&self) -> Option<Address> {

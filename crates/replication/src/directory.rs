@@ -12,8 +12,10 @@ use crate::types::Member;
 pub(crate) struct PeerDirectory {
     /// `None` if the host's groups are not listed in a cluster map.
     pub seeds: Option<Vec<Address>>,
-    /// The seeds of removed, lost and draining nodes, by the local log of the cluster map.
-    pub retired_seeds: BTreeSet<Address>,
+    /// The addresses of removed, lost and draining nodes, by the local log of the cluster map.
+    pub retired_addresses: BTreeSet<Address>,
+    /// The version of the map at the end of that log.
+    pub logged_map_version: u64,
     /// Has version 0 until the first map arrives.
     map: Arc<ClusterMap>,
     /// The addresses that nodes have reported in polls. Each holds until the map changes it.

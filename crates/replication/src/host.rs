@@ -144,9 +144,12 @@ impl ReplicaHost {
         self.context.read().directory.lock().seeds = Some(seeds);
     }
 
-    /// Sets the seeds whose silence blocks a restarted replica only until its recovery timeout.
-    pub fn set_retired_seeds(&self, seeds: BTreeSet<Address>) {
-        self.context.read().directory.lock().retired_seeds = seeds;
+    /// Sets the `addresses` of the nodes that are retired in the local log of the cluster map, which
+    /// ends at `map_version`. Their silence does not block a restarted replica of the map.
+    pub fn set_retired_addresses(&self, addresses: BTreeSet<Address>, map_version: u64) {
+        let context = self.context.read();
+        let mut directory = context.directory.lock();
+        (directory.retired_addresses, directory.logged_map_version) = (addresses, map_version);
     }
 
     /// Sets the map from which replicas take the addresses and the current voters of their groups.

@@ -280,8 +280,9 @@ impl RecordExchange {
         let members = self.get_members(state);
         let tally = state.quorum.count_answers(&members);
         state.majority_time = tally.get_majority_time();
+        // Equal addresses get the later version too, which overrides an old log that retires a member.
         if let Some((proposed, time)) = &state.proposed_members
-            && proposed.addresses != members.addresses
+            && *proposed > members
             && state.majority_time >= Some(*time)
             && state.quorum.count_answers(proposed).get_majority_time() >= Some(*time)
         {

@@ -46,7 +46,7 @@ pub(super) struct Poller {
 pub(super) struct Replies {
     pub peers: Vec<(Member, Option<PollReply>)>,
     pub witnesses: Vec<Option<PollReply>>,
-    /// The silent witnesses that are retired seeds, no members, and that no peer names as voters.
+    /// The silent witnesses that are retired, and that no peer names as voters.
     pub retired_count: usize,
     /// Whether the answers name voters that the round did not ask.
     pub is_outdated: bool,
@@ -140,18 +140,12 @@ impl Poller {
         }
         let witnesses = replies.split_off(peers.len());
         let retired_count = {
-            // The local log may be old, but a node that polls has the record of a majority.
-            let record = context.store.get_node_record();
-            let is_member = |address| {
-                let mut lists = record.filesystem.iter().map(|record| &record.members);
-                lists.any(|list| list.addresses.values().any(|member| member == address))
-            };
+            let retired_addresses = context.list_retired_addresses();
             let directory = context.directory.lock();
             let own_voter_addresses = directory.list_voter_addresses(replica.group);
             let is_retired = |address| {
                 replica.group == GroupId::ClusterMap
-                    && directory.retired_seeds.contains(address)
-                    && !is_member(address)
+                    && retired_addresses.contains(address)
                     && !own_voter_addresses.contains(address)
                     && !self.voter_addresses.contains(address)
             };

@@ -1,4 +1,3 @@
-# Possible violation: ^with three intact voters, a creation is pending after 45 s$
 # Bug: K685
 """Two nodes that failed and were rebuilt earlier keep the cluster from starting.
 

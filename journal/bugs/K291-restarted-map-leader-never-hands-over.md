@@ -19,4 +19,5 @@ because replaced voters that wait for days must not reach the term of the recove
 
 ## Tests
 
-`voters/map_leader_reaches_all_nodes_after_restart`.
+`voters/map_leader_reaches_all_nodes_after_restart`. Since the [confirmation of nodes](../node-confirmation.md) replaced that wait, no leader exists before a majority has started, so the scenario cut off two fixed voters and could miss the leader.
+It now restarts a second time with a bare majority, cuts off the elected leader, and then starts the other nodes.

@@ -451,7 +451,13 @@ impl Cluster {
         result.expect("the task's process is running")
     }
 
-    /// Starts `run` on a client that [`Self::start`] connected. The first is 0.
+    /// Returns a client that [`Self::start`] connected. The first is 0.
+    pub fn get_client(&self, client_index: usize) -> Client {
+        let host = &self.hosts[self.options.node_count + client_index];
+        host.client.clone().expect("the client was never restarted")
+    }
+
+    /// Starts `run` on the client of [`Self::get_client`].
     pub fn spawn_on_client<F>(
         &self,
         client_index: usize,
@@ -461,11 +467,7 @@ impl Cluster {
         F: Future<Output: Send + 'static> + Send + 'static,
     {
         let index = self.options.node_count + client_index;
-        let client = self.hosts[index]
-            .client
-            .clone()
-            .expect("the client was never restarted");
-        self.spawn_task(index, run(client))
+        self.spawn_task(index, run(self.get_client(client_index)))
     }
 
     pub fn run_on_client<F>(

@@ -16,6 +16,9 @@ use crate::fixture::{get_log_level, get_seed};
 use crate::metadata_drives::{ROOT_GROUP, fetch_group_report, fetch_status, list_voters};
 
 const MAX_FAILOVER_DURATION: Duration = Duration::from_millis(700);
+/// With the interval since the last heartbeat, such a pause can outlast the lease.
+const MIN_LONG_PAUSE_MS: u64 = 270;
+const HANDOVER_EVENT: &str = "an unfit leader has handed over";
 
 /// The durations of the completed calls to the root's shard.
 #[derive(Clone, Default)]
@@ -176,6 +179,9 @@ fn slow_or_stuttering_leader_is_replaced_and_does_not_return() {
         println!("{fault:?}: {first_latency:?} in the first 5 s, then {later_latency:?}");
         assert!(first_latency < Duration::from_millis(1500));
         assert!(later_latency < Duration::from_millis(60));
+        if matches!(fault, SlowDrive(60)) {
+            assert_ne!(cluster.observer.get_event_count(HANDOVER_EVENT), 0);
+        }
     }
 }
 
@@ -257,59 +263,79 @@ impl CpuContention {
     }
 }
 
-/// Returns the new terms of the root's shard, and the handovers of all groups, in two minutes after
-/// the first minute of contention.
-fn count_terms_under_contention(
+/// The two minutes after the first minute of contention.
+#[derive(Debug)]
+struct ContentionOutcome {
+    /// Those of the root's shard.
+    term_count: u64,
+    /// Those of all groups.
+    handover_count: u64,
+    /// How often the leader of the root's shard lost [`MIN_LONG_PAUSE_MS`] in succession.
+    long_pause_count: u64,
+    max_latency: Duration,
+}
+
+fn run_under_contention(
     seed: u64,
     set_running: fn(&mut Cluster, usize, bool),
-) -> (u64, u64) {
+) -> ContentionOutcome {
     let mut cluster = start_cluster(seed, 1);
     let latencies = Latencies::start_callers(&mut cluster, 1);
     let mut generator = ChaCha8Rng::seed_from_u64(seed);
     let mut machines = vec![CpuContention::default(); cluster.options.node_count];
+    let client = cluster.get_client(0);
+    let is_leader = |node| {
+        let address = client.cluster().router().get_last_address(ROOT_GROUP);
+        address == format!("node-{node}:1").into()
+    };
     let [first, last] = [0..60_000, 60_000..180_000].map(|times_ms| {
         latencies.take_max();
+        let (mut pause_starts_ms, mut long_pause_count) = (vec![None; machines.len()], 0);
         for time_ms in times_ms {
             for (node, machine) in machines.iter_mut().enumerate() {
+                let start_ms = &mut pause_starts_ms[node];
                 if let Some(is_running) = machine.start_slice(&mut generator, time_ms) {
                     set_running(&mut cluster, node, is_running);
+                    *start_ms = start_ms.or(Some(time_ms)).filter(|_| !is_running);
                 }
+                let is_long = *start_ms == Some(time_ms.wrapping_sub(MIN_LONG_PAUSE_MS));
+                long_pause_count += u64::from(is_long && is_leader(node));
             }
             cluster.run_step();
         }
         (0..machines.len()).for_each(|node| set_running(&mut cluster, node, true));
-        let handover_count = (cluster.observer).get_event_count("an unfit leader has handed over");
-        (
-            fetch_group_report(&mut cluster, ROOT_GROUP).term,
-            handover_count,
-        )
+        let handover_count = cluster.observer.get_event_count(HANDOVER_EVENT);
+        let term = fetch_group_report(&mut cluster, ROOT_GROUP).term;
+        (term, handover_count, long_pause_count)
     });
-    let (term_count, handover_count) = (last.0 - first.0, last.1 - first.1);
     let call_count = latencies.0.lock().len();
-    let max_latency = latencies.take_max();
-    println!(
-        "{term_count} terms, {handover_count} handovers, {call_count} calls, the longest {max_latency:?}"
-    );
-    (term_count, handover_count)
+    let outcome = ContentionOutcome {
+        term_count: last.0 - first.0,
+        handover_count: last.1 - first.1,
+        long_pause_count: last.2,
+        max_latency: latencies.take_max(),
+    };
+    println!("{call_count} calls: {outcome:?}");
+    outcome
 }
 
 #[test]
-fn leaders_rarely_hand_over_if_all_voters_pause_in_bursts() {
-    // Some of these pauses outlast the lease, and the elections that follow them are intended.
-    let (_, handover_count) =
-        count_terms_under_contention(get_seed(), |cluster, node, is_running| {
-            cluster.set_paused(node, !is_running)
-        });
-    assert!(handover_count <= 2);
+fn leaders_rarely_change_if_all_voters_pause_in_bursts() {
+    let outcome = run_under_contention(get_seed(), |cluster, node, is_running| {
+        cluster.set_paused(node, !is_running)
+    });
+    assert!(outcome.handover_count <= 2);
+    assert!(outcome.term_count <= 2 + outcome.long_pause_count);
+    assert!(outcome.max_latency < Duration::from_millis(1500));
 }
 
 #[test]
 fn leader_stays_if_all_links_are_slow_in_bursts() {
-    let (term_count, _) = count_terms_under_contention(get_seed(), |cluster, node, is_running| {
+    let outcome = run_under_contention(get_seed(), |cluster, node, is_running| {
         let delay = Duration::from_millis(80) * u32::from(!is_running);
         (cluster.network).set_host_delay(&cluster.hosts[node].name, delay)
     });
-    assert!(term_count <= 2);
+    assert!(outcome.term_count <= 2);
 }
 
 #[test]

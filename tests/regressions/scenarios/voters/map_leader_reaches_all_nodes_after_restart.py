@@ -1,7 +1,8 @@
 # Bug: K291
 """After a restart of all nodes, two voters of the map reach its voters, but no other node.
 
-The other voters reach all nodes, so the map must serve. --control cuts no link.
+The other voters reach all nodes, so the map must serve. Those two need not win the election, so a
+second restart cuts off the elected leader, before five of the nodes start. --control cuts no link.
 """
 
 import time
@@ -10,6 +11,7 @@ from harness.calls import wait_until
 from harness.scenario import IS_CONTROL, run_scenario
 
 TIMEOUT_SECONDS = 60
+CONFIRMATION_LEASE_SECONDS = 8
 WAIT_WARNING = "this node is isolated"
 
 
@@ -34,6 +36,23 @@ def check_restart(cluster):
     time.sleep(3)
     if not wait_until(lambda: "did not answer" not in cluster.format_status(), TIMEOUT_SECONDS):
         return f"the cluster map did not serve within {TIMEOUT_SECONDS} s"
+
+    cluster.kill_nodes(cluster.nodes)
+    cut_links([])
+    first_nodes = set(voters) | set(sorted(other_nodes)[:2])
+    cluster.start_nodes(first_nodes)
+    assert wait_until(lambda: "did not answer" not in cluster.format_status(), TIMEOUT_SECONDS)
+    leader = cluster.get_status()["cluster_map"]["leader"]
+    cut_links([leader])
+    cluster.start_nodes(set(cluster.nodes) - first_nodes)
+
+    def are_all_nodes_up():
+        nodes = cluster.get_status()["nodes"]
+        return sum(node["liveness"] == "up" for node in nodes) == len(cluster.nodes)
+
+    time.sleep(CONFIRMATION_LEASE_SECONDS)
+    if not wait_until(are_all_nodes_up, TIMEOUT_SECONDS):
+        return f"without the links of node {leader}, the cluster is {cluster.format_status()}"
 
 
 run_scenario(

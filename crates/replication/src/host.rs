@@ -489,6 +489,9 @@ impl ReplicaHost {
         self.add_replica_route(router, |replica, body| async move {
             replica.save_commit_mark(body).await
         });
+        self.add_replica_route(router, |replica, body| async move {
+            replica.list_following_entries(body).await
+        });
 
         let host = self.clone();
         router.add_with_payload(move |envelope: Envelope<SnapshotStep>, chunk: Bytes| {

@@ -12,7 +12,9 @@ use shinglefs_protocol::{Address, GroupId, NodeId, define_requests};
 use crate::comparison::Verification;
 use crate::rejoin::{CommitMark, Evidence, Generation, Generations};
 use crate::store::Tombstones;
-use crate::types::{LogId, Member, RaftTypes, ReplicaId, SnapshotMeta, StoredMembership, Vote};
+use crate::types::{
+    Entry, LogId, Member, RaftTypes, ReplicaId, SnapshotMeta, StoredMembership, Vote,
+};
 
 /// A message to one replica. The response is `None` if the node does not have that replica.
 #[derive(Serialize, Deserialize)]
@@ -168,6 +170,11 @@ pub(crate) struct FetchDelegatedMark {
     pub node: NodeId,
 }
 
+/// Returns some entries that follow this one in the replica's log, or none if that lacks it. Needs
+/// protocol version 10.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchEntries(pub LogId);
+
 /// Asks a node for the state of its replica of `group`, whichever id that has.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollReplica {
@@ -249,4 +256,5 @@ define_requests! {
     111: Envelope<SaveCommitMark> => Option<LogId>, Node, Control;
     112: SaveDelegatedMark => (), Node, Control;
     113: FetchDelegatedMark => Option<LogId>, Node, Control;
+    114: Envelope<FetchEntries> => Option<Vec<Entry>>, Node, Bulk;
 }

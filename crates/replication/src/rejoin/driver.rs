@@ -1,16 +1,20 @@
 //! Performs the I/O of [`Rejoin`] for one restarted replica.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use shinglefs_protocol::GroupId;
+use shinglefs_protocol::version::PROTOCOL_VERSION_10;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::poll::Poller;
+use super::fourth_copy::{CopyNodes, FourthCopyRule};
+use super::poll::{Poller, Replies};
 use super::rules::{Evidence, MinState};
 use super::state::{Answer, Decision, Rejoin, Round};
 use crate::replica::Replica;
 use crate::store::StoreError;
-use crate::types::{NULL_REPLICA, Vote};
+use crate::types::{Member, NULL_REPLICA, Vote};
 
 impl Replica {
     pub fn get_evidence(&self) -> Evidence {
@@ -54,14 +58,16 @@ impl Replica {
 }
 
 pub(crate) struct RejoinDriver<'a> {
-    replica: &'a Replica,
+    replica: &'a Arc<Replica>,
     state: Rejoin,
     poller: Poller,
     start_time: Instant,
+    /// The peers with the best log in the last round, unless that had a confirmed leader.
+    log_sources: Vec<Member>,
 }
 
 impl<'a> RejoinDriver<'a> {
-    pub fn new(replica: &'a Replica) -> Result<Self, StoreError> {
+    pub fn new(replica: &'a Arc<Replica>) -> Result<Self, StoreError> {
         let (context, id) = (&replica.context, replica.member.replica);
         let (generation, _) = context.store.get_generation(id, id)?;
         Ok(Self {
@@ -69,6 +75,7 @@ impl<'a> RejoinDriver<'a> {
             state: Rejoin::new(id, replica.incarnation, generation, &context.config),
             poller: Poller::default(),
             start_time: Instant::now(),
+            log_sources: Vec::new(),
         })
     }
 
@@ -77,7 +84,7 @@ impl<'a> RejoinDriver<'a> {
     pub async fn adopt_term(&mut self) -> Result<(), StoreError> {
         let Replica {
             context, member, ..
-        } = self.replica;
+        } = &**self.replica;
         let min_state = loop {
             if let Some(min_state) = self.run_round().await? {
                 break min_state;
@@ -101,6 +108,16 @@ impl<'a> RejoinDriver<'a> {
                 .store
                 .save_vote(member.replica, Vote::new(min_state.term, NULL_REPLICA))
                 .await?;
+        }
+        // A group has a rule only under version 10. The cluster map's own group starts without a map.
+        if context.directory.lock().get_protocol_version() >= PROTOCOL_VERSION_10
+            || FourthCopyRule::find_in(&self.poller.membership).is_some()
+        {
+            for peer in std::mem::take(&mut self.log_sources) {
+                if let Err(error) = self.replica.copy_entries(peer, min_state.term).await {
+                    tracing::debug!(group = %self.replica.group, %error, "cannot copy the entries of a peer");
+                }
+            }
         }
         // openraft renews a leader's lease only from that leader's committed vote, which may be lost.
         if is_term_lost || vote.is_some_and(|vote| !vote.committed) {
@@ -130,6 +147,21 @@ impl<'a> RejoinDriver<'a> {
         Ok(())
     }
 
+    /// Returns the members to ask for their marks, unless the group has a confirmed leader.
+    fn find_copy_nodes(&self, replies: &Replies) -> Option<CopyNodes> {
+        let (context, membership) = (&self.replica.context, &self.poller.membership);
+        // The records drop a lost node only while the cluster map has a leader.
+        let retired_addresses = match self.replica.group {
+            GroupId::ClusterMap => context.list_retired_addresses(),
+            GroupId::Shard(_) => BTreeSet::new(),
+        };
+        let members = context.list_cluster_members(&retired_addresses);
+        let has_leader = (replies.peers.iter())
+            .filter_map(|(_, reply)| reply.as_ref()?.report.as_ref())
+            .any(|report| report.is_confirmed_leader);
+        (!has_leader).then(|| CopyNodes::new(members, membership))
+    }
+
     async fn run_round(&mut self) -> Result<Option<MinState>, StoreError> {
         let replica = self.replica;
         let (store, id, group) = (
@@ -155,9 +187,16 @@ impl<'a> RejoinDriver<'a> {
             (replies.peers.iter()).filter_map(|(_, reply)| reply.as_ref()?.report.as_ref());
         let commit_marks = (reports.map(|report| report.evidence).chain([evidence]))
             .filter_map(|evidence| evidence.commit_mark);
-        let delegates =
+        let mut delegates =
             BTreeSet::from_iter(commit_marks.flat_map(|mark| mark.delegates.list_nodes()));
+        let copy_nodes = self.find_copy_nodes(&replies);
+        if let Some(nodes) = &copy_nodes {
+            let voter_sets = self.poller.membership.get_joint_config().iter();
+            delegates.extend(voter_sets.flat_map(|voters| nodes.list_outside_nodes(voters)));
+        }
+        let rule = FourthCopyRule::find_in(&self.poller.membership);
         let mut round = Round {
+            copy_nodes: copy_nodes.filter(|_| rule == Some(FourthCopyRule::Established)),
             delegated_marks: replica.fetch_delegated_marks(delegates).await,
             start_time,
             end_time,
@@ -173,7 +212,7 @@ impl<'a> RejoinDriver<'a> {
             is_outdated: replies.is_outdated || replica.is_superseded(self.poller.get_min_term()),
             is_map_pending,
         };
-        let mut silent_peers = Vec::new();
+        let (mut silent_peers, mut peer_logs) = (Vec::new(), Vec::new());
         for (peer, reply) in replies.peers {
             let answer = match reply.map(|reply| reply.report) {
                 None => {
@@ -182,12 +221,17 @@ impl<'a> RejoinDriver<'a> {
                 }
                 Some(Some(report)) if report.replica == peer.replica => {
                     store.raise_generations(id, report.generations.clone())?;
+                    peer_logs.push((peer.clone(), report.last_log_id, report.is_confirmed_leader));
                     Answer::Report(Box::new(report))
                 }
                 Some(_) => Answer::Lost,
             };
             round.answers.insert(peer.replica, answer);
         }
+        let best_log_id = (peer_logs.iter().map(|(_, log_id, _)| *log_id)).max();
+        let has_leader = peer_logs.iter().any(|(.., is_leader)| *is_leader);
+        peer_logs.retain(|(_, log_id, _)| Some(*log_id) == best_log_id && !has_leader);
+        self.log_sources = peer_logs.into_iter().map(|(peer, ..)| peer).collect();
         let decision = self.state.handle_round(&round);
         if self.state.has_later_generation() && store.mark_as_old(id) {
             tracing::warn!(%group, "the replica has run since this metadata drive was last written");

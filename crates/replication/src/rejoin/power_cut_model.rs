@@ -4,13 +4,15 @@
 //! the [`Fault`]s, and those that start elect a leader. A poll is one step here; `interleaving_model`
 //! covers polls that overlap with elections.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use shinglefs_protocol::NodeId;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
+use super::fourth_copy::CopyNodes;
 use super::freshness::{Freshness, Generation};
-use super::quorum::{Progress, find_confirmed_entry};
+use super::quorum::{Progress, find_confirmed_entry, find_entry_with_fourth_copy};
 use super::state::{Answer, Decision, Rejoin, Round};
 use super::{CommitMark, Evidence, MarkCoverage, MinState};
 use crate::ReplicationConfig;
@@ -18,16 +20,20 @@ use crate::messages::ReplicaReport;
 use crate::types::{LogId, create_log_id};
 
 const NODE_COUNT: usize = 5;
+const OUTSIDE_NODE: NodeId = NodeId(NODE_COUNT as u32);
 const ENTRY_TERM: u64 = 2;
 const DURABILITY: &str = "the next leader has the acknowledged entry";
 const TERM_SAFETY: &str = "the next leader does not reuse the term of a silent voter's entry";
-const LIVENESS: &str = "with two faults, of which one is not an absent voter, every replica starts";
+const LIVENESS: &str = "with two faults every replica starts, unless five nodes lack two voters";
+const ELECTION: &str = "with one fault, the other nodes elect a leader";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Fault {
     /// The two restarts without a fault.
     ProcessRestart,
     Reboot,
+    /// The node answers from memory, but takes no part in Raft.
+    Stalled,
     Silent,
     BlankDrive,
     OldDrive,
@@ -40,9 +46,10 @@ enum Fault {
 }
 
 impl Fault {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::ProcessRestart,
         Self::Reboot,
+        Self::Stalled,
         Self::Silent,
         Self::BlankDrive,
         Self::OldDrive,
@@ -69,6 +76,13 @@ struct Node {
 }
 
 impl Node {
+    fn can_start(&self) -> bool {
+        !matches!(
+            self.fault,
+            Some(Fault::Stalled | Fault::Silent | Fault::BlankDrive)
+        )
+    }
+
     fn get_last_log_id(&self) -> Option<LogId> {
         let term = if self.has_entry { ENTRY_TERM } else { 1 };
         Some(create_log_id(term, term))
@@ -117,13 +131,40 @@ impl Node {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     nodes: [Node; NODE_COUNT],
+    /// Whether a sixth node has marked the entry. `None` if the cluster has five nodes.
+    has_outside_mark: Option<bool>,
     is_acknowledged: bool,
     /// The node that has won the next election.
     leader: Option<Node>,
     is_start_refused: bool,
+    /// Recorded only for [`ELECTION`].
+    has_copy_failed: bool,
 }
 
 impl State {
+    fn find_copy_nodes(&self) -> Option<CopyNodes> {
+        self.has_outside_mark.map(|_| CopyNodes {
+            members: Vec::from_iter((0..=OUTSIDE_NODE.0).map(NodeId)),
+            replica_nodes: BTreeMap::from_iter((0..NODE_COUNT as u64).zip((0..).map(NodeId))),
+        })
+    }
+
+    /// Omits runs that others include. A stalled node equals one that starts late, except for
+    /// [`ELECTION`]. Beside fewer than two absent voters, a sixth node can only prevent a start.
+    fn is_relevant(&self) -> bool {
+        let has_stalled_node = self.count_faults(|fault| fault == Fault::Stalled) > 0;
+        let fault_count = self.count_faults(|_| true);
+        let is_safe_with_five_nodes = fault_count == 3
+            && self.count_faults(|fault| matches!(fault, Fault::Silent | Fault::BlankDrive)) < 2
+            && self.is_within_promise_of_five_nodes();
+        fault_count <= if has_stalled_node { 1 } else { 3 }
+            && !(self.has_outside_mark.is_some() && is_safe_with_five_nodes)
+    }
+
+    fn find_outside_mark(&self) -> Option<LogId> {
+        (self.has_outside_mark == Some(true)).then(|| create_log_id(ENTRY_TERM, ENTRY_TERM))
+    }
+
     fn count_faults(&self, is_counted: impl Fn(Fault) -> bool) -> usize {
         let faults = self.nodes.iter().filter_map(|node| node.fault);
         faults
@@ -132,7 +173,7 @@ impl State {
     }
 
     /// Whether a trace of the entry must remain on a drive that answers, or on a voter that is awaited.
-    fn is_within_promise(&self) -> bool {
+    fn is_within_promise_of_five_nodes(&self) -> bool {
         self.count_faults(|_| true) <= 2
             || match self.count_faults(Fault::erases_all_evidence) {
                 0 => true,
@@ -141,9 +182,22 @@ impl State {
             }
     }
 
+    /// Whether the node at `index` could get three votes.
+    fn can_win(&self, index: usize) -> bool {
+        let candidate = self.nodes[index];
+        let log_id = candidate.get_last_log_id();
+        let grants_vote = |voter: &&Node| {
+            (voter.min_state).is_some_and(|min_state| min_state.permits_candidate(log_id))
+                && voter.term <= candidate.term
+                && voter.get_last_log_id() <= log_id
+        };
+        grants_vote(&&candidate) && self.nodes.iter().filter(grants_vote).count() >= 3
+    }
+
     fn run_rejoin(&self, index: usize) -> Decision {
         let (node, config) = (self.nodes[index], ReplicationConfig::default());
         let mut rejoin = Rejoin::new(index as u64, 1, Generation::default(), &config);
+        let copy_nodes = self.find_copy_nodes();
         // No decision may depend on how long a voter has been silent beyond the term timeout.
         let decisions = [0, 10, 1 << 30].map(Duration::from_secs).map(|time| {
             let generation = rejoin.begin_round(node.get_evidence().freshness);
@@ -160,7 +214,10 @@ impl State {
                 answers: peers
                     .map(|(id, peer)| (id, peer.create_answer(generation)))
                     .collect(),
-                delegated_marks: Default::default(),
+                delegated_marks: (copy_nodes.iter())
+                    .map(|_| (OUTSIDE_NODE, self.find_outside_mark()))
+                    .collect(),
+                copy_nodes: copy_nodes.clone(),
                 silent_witness_count: 0,
                 retired_witness_count: 0,
                 is_outdated: false,
@@ -176,18 +233,22 @@ impl State {
 enum Action {
     Replicate(usize),
     Mark(usize),
+    MarkOutside,
     Acknowledge,
     Stop(usize, Fault),
-    Rejoin(usize),
+    /// With `true`, the copy of the best log fails.
+    Rejoin(usize, bool),
     Campaign(usize),
 }
 
-/// The part of the protocol that a run leaves out.
+/// The part of the protocol that a run leaves out, in addition to the copy of the best log.
 #[derive(Clone, Copy, PartialEq)]
 enum Omission {
     Confirmation,
     CommitMarks,
     TermSkip,
+    LogCopy,
+    FourthCopy,
     /// The promise covers any three faults.
     Limit,
 }
@@ -199,7 +260,8 @@ impl Model for PowerCutModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let create_state = |vote_count| State {
+        let create_state = |vote_count, has_outside_mark| State {
+            has_outside_mark,
             nodes: std::array::from_fn(|index| Node {
                 term: if index < vote_count { ENTRY_TERM } else { 1 },
                 has_entry: index == 0,
@@ -207,7 +269,15 @@ impl Model for PowerCutModel {
             }),
             ..State::default()
         };
-        Vec::from_iter((3..=NODE_COUNT).map(create_state))
+        let outside_marks: &[_] = match self.0 {
+            None => &[None, Some(false)],
+            Some(Omission::FourthCopy) => &[Some(false)],
+            Some(_) => &[None],
+        };
+        let marks = outside_marks.iter();
+        Vec::from_iter(
+            marks.flat_map(|&mark| (3..=NODE_COUNT).map(move |count| create_state(count, mark))),
+        )
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -221,10 +291,14 @@ impl Model for PowerCutModel {
                 actions.extend([
                     Action::Replicate(index),
                     Action::Mark(index),
+                    Action::MarkOutside,
                     Action::Acknowledge,
                 ]);
-            } else if running_count == 0 {
-                actions.extend([Action::Rejoin(index), Action::Campaign(index)]);
+            } else if running_count == 0 && !state.nodes[..index].contains(&state.nodes[index]) {
+                actions.extend([Action::Rejoin(index, false), Action::Campaign(index)]);
+                if self.0.is_none() && !state.nodes[index].has_entry {
+                    actions.push(Action::Rejoin(index, true));
+                }
             }
         }
         if running_count > 0 {
@@ -243,6 +317,12 @@ impl Model for PowerCutModel {
                 (state.nodes[index].has_entry && holder_count >= 3).then_some(())?;
                 state.nodes[index].has_mark = true;
             }
+            Action::MarkOutside => {
+                *state
+                    .has_outside_mark
+                    .as_mut()
+                    .filter(|_| holder_count >= 3)? = true;
+            }
             Action::Acknowledge => {
                 let matched =
                     Progress::from_iter((0..).zip(state.nodes.map(|node| node.get_last_log_id())));
@@ -253,8 +333,17 @@ impl Model for PowerCutModel {
                     Some(Omission::Confirmation) => matched.clone(),
                     _ => Progress::from_iter((0..).zip(marks)),
                 };
-                let voters = BTreeSet::from_iter(0..NODE_COUNT as u64);
-                let confirmed = find_confirmed_entry(&[voters], &matched, &marked)?;
+                let sets = [BTreeSet::from_iter(0..NODE_COUNT as u64)];
+                let mut confirmed = find_confirmed_entry(&sets, &matched, &marked)?;
+                if let Some(nodes) = state.find_copy_nodes()
+                    && self.0 != Some(Omission::FourthCopy)
+                {
+                    let marks = state.find_outside_mark().map(|mark| (OUTSIDE_NODE, mark));
+                    let marks = BTreeMap::from_iter(marks);
+                    let copied =
+                        find_entry_with_fourth_copy(&sets, &matched, &marked, &nodes, &marks);
+                    confirmed = confirmed.min(copied?);
+                }
                 state.is_acknowledged = confirmed.leader_id.term == ENTRY_TERM;
             }
             Action::Stop(index, fault) => {
@@ -264,12 +353,15 @@ impl Model for PowerCutModel {
                     (node.term, node.has_entry) = (1, false);
                 }
                 node.has_mark &= fault != Fault::OldNode && self.0 != Some(Omission::CommitMarks);
-                (state.count_faults(|_| true) <= 3).then_some(())?;
+                if matches!(fault, Fault::Silent | Fault::BlankDrive) {
+                    // No answer has these, so equivalent states are merged.
+                    (node.term, node.has_mark) = (1, false);
+                }
+                state.is_relevant().then_some(())?;
             }
-            Action::Rejoin(index) => {
+            Action::Rejoin(index, has_copy_failed) => {
                 let node = state.nodes[index];
-                let is_absent = matches!(node.fault, Some(Fault::Silent | Fault::BlankDrive));
-                (!is_absent && node.min_state.is_none()).then_some(())?;
+                (node.can_start() && node.min_state.is_none()).then_some(())?;
                 match state.run_rejoin(index) {
                     Decision::Start(mut min_state) => {
                         if self.0 == Some(Omission::TermSkip) && min_state.term > ENTRY_TERM {
@@ -277,26 +369,19 @@ impl Model for PowerCutModel {
                         }
                         state.nodes[index].term = node.term.max(min_state.term);
                         state.nodes[index].min_state = Some(min_state);
+                        if !min_state.permits_candidate(node.get_last_log_id()) && self.0.is_none()
+                        {
+                            state.nodes[index].has_entry |= !has_copy_failed;
+                            state.has_copy_failed |=
+                                has_copy_failed && state.count_faults(|_| true) <= 1;
+                        }
                     }
                     _ => state.is_start_refused = true,
                 }
             }
             Action::Campaign(index) => {
                 let candidate = state.nodes[index];
-                let log_id = candidate.get_last_log_id();
-                let grants_vote = |voter: &Node| {
-                    voter
-                        .min_state
-                        .is_some_and(|min_state| min_state.permits_candidate(log_id))
-                        && voter.term <= candidate.term
-                        && voter.get_last_log_id() <= log_id
-                };
-                let vote_count = state
-                    .nodes
-                    .iter()
-                    .filter(|voter| grants_vote(voter))
-                    .count();
-                (grants_vote(&candidate) && vote_count >= 3).then_some(())?;
+                state.can_win(index).then_some(())?;
                 let term = candidate.term + 1;
                 state.leader = Some(Node { term, ..candidate });
             }
@@ -310,7 +395,9 @@ impl Model for PowerCutModel {
             Property::always(DURABILITY, |model: &Self, state: &State| {
                 !state.is_acknowledged
                     || state.leader.is_none_or(|leader| leader.has_entry)
-                    || !state.is_within_promise() && model.0 != Some(Omission::Limit)
+                    || state.has_outside_mark.is_none()
+                        && !state.is_within_promise_of_five_nodes()
+                        && model.0 != Some(Omission::Limit)
             }),
             Property::always(TERM_SAFETY, |_, state: &State| {
                 let is_hidden = |node: &Node| node.has_entry && node.fault == Some(Fault::Silent);
@@ -323,8 +410,17 @@ impl Model for PowerCutModel {
                 let count_faults = |expected| state.count_faults(|fault| fault == expected);
                 !state.is_start_refused
                     || state.count_faults(|_| true) > 2
-                    || count_faults(Fault::Silent) > 0
+                    || state.has_outside_mark.is_none()
+                        && count_faults(Fault::Silent) > 0
                         && count_faults(Fault::Silent) + count_faults(Fault::BlankDrive) == 2
+            }),
+            Property::always(ELECTION, |model: &Self, state: &State| {
+                let is_waiting = |node: &Node| node.can_start() && node.min_state.is_none();
+                state.nodes.iter().any(is_waiting)
+                    || state.count_faults(|_| true) > 1
+                    || state.has_copy_failed
+                    || !matches!(model.0, None | Some(Omission::LogCopy))
+                    || (0..NODE_COUNT).any(|index| state.can_win(index))
             }),
             Property::sometimes("a leader follows two old drives", |_, state: &State| {
                 state.is_acknowledged
@@ -354,8 +450,10 @@ fn omitting_any_part_of_the_protocol_is_unsafe() {
     for (omission, property) in [
         (Omission::Confirmation, DURABILITY),
         (Omission::CommitMarks, DURABILITY),
+        (Omission::FourthCopy, DURABILITY),
         (Omission::Limit, DURABILITY),
         (Omission::TermSkip, TERM_SAFETY),
+        (Omission::LogCopy, ELECTION),
     ] {
         check_model(Some(omission)).assert_any_discovery(property);
     }

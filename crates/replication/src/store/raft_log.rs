@@ -10,7 +10,7 @@ use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use tokio::sync::Notify;
 
 use super::record::Record;
-use super::{Store, StoreError};
+use super::{Store, StoreError, StoreState};
 use crate::types::{Entry, LogId, RaftTypes, ReplicaId, Vote};
 
 /// Entry bytes in one replication request, which shares its connection with heartbeats.
@@ -57,6 +57,16 @@ impl RaftLog {
             }
             state.update_header(self.replica, |header| header.last_purged = snapshot_log_id)
         })
+    }
+
+    /// Appends `entries` while Raft does not run, and waits until they are durable.
+    pub async fn save_entries(&self, entries: Vec<Entry>) -> Result<(), StoreError> {
+        let update = |state: &mut StoreState| {
+            state.get_log(self.replica)?;
+            state.queue_record(self.replica, Record::Entries(entries));
+            Ok(())
+        };
+        self.store.commit_update(update).await
     }
 
     /// Waits until the log reaches `log_id`.

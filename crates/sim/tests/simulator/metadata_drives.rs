@@ -1,5 +1,7 @@
 //! Metadata drives that hang, fill up, lag, return late or return as old copies.
 
+mod restarts;
+
 use std::time::Duration;
 
 use shinglefs_protocol::cluster::{ClusterStatus, GroupReport, Health};

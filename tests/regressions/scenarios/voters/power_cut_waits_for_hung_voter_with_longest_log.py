@@ -1,4 +1,3 @@
-# Possible violation: ^with four intact voters of five, a creation is
 # Bug: K684
 """After a power cut, one hung metadata drive keeps a shard without a leader.
 

@@ -1,4 +1,3 @@
-# Expected violation: ^with 10 of 12 nodes running, mkdir is pending
 # Bug: K686
 """Two voters are down, a third node reboots and returns, and the shard stays without a leader.
 

@@ -30,6 +30,8 @@ use crate::worker::is_parity_wrong;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const PEER_TIMEOUT: Duration = Duration::from_secs(60);
+/// A scrub that has sent no request for this long counts as ended.
+const SCRUB_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SUSPECT_COUNT: usize = 1024;
 
 pub struct Scrubber {
@@ -46,6 +48,8 @@ struct State {
     requested_zones: Vec<ZoneId>,
     /// By zone: the column that was verified since this drive's own last visit.
     verified_allocations: Vec<AllocationId>,
+    /// The zone of the last [`ScrubBlocks`], and when that arrived.
+    last_request: Option<(ZoneId, Instant)>,
     /// Keeps concurrent scrubs of one segment from counting its damage twice.
     damaged_allocations: BTreeMap<ZoneId, AllocationId>,
     /// At most one for each segment.
@@ -61,6 +65,7 @@ impl Scrubber {
                 AllocationId::default();
                 drive.geometry().zone_count as usize
             ],
+            last_request: None,
             damaged_allocations: BTreeMap::new(),
             suspects: VecDeque::new(),
             counters: ScrubStatus::default(),
@@ -221,6 +226,16 @@ impl Scrubber {
         true
     }
 
+    /// Returns when a scrub of `zone` counts as ended, if one is running and has not verified `allocation`.
+    fn find_idle_time(&self, zone: ZoneId, allocation: AllocationId) -> Option<Instant> {
+        let state = self.state.lock();
+        let (last_zone, time) = state.last_request?;
+        let is_running = last_zone == zone
+            && time.elapsed() < SCRUB_IDLE_TIMEOUT
+            && state.verified_allocations[zone.0 as usize] != allocation;
+        is_running.then_some(time + SCRUB_IDLE_TIMEOUT)
+    }
+
     /// Leaves zones that are unreferenced or have no valid header to reconciliation.
     /// The label is verified with the first data zone.
     async fn verify_zone(&self, zone: ZoneId) -> Result<()> {
@@ -232,6 +247,10 @@ impl Scrubber {
             self.drive.record_invalid_header(zone);
             return Ok(());
         };
+        // Another drive's scrub of the segment sets the mark only at its end.
+        while let Some(time) = self.find_idle_time(zone, header.allocation) {
+            sleep_until(time).await;
+        }
         let take_mark =
             || std::mem::take(&mut self.state.lock().verified_allocations[zone.0 as usize]);
         if take_mark() == header.allocation {
@@ -334,6 +353,7 @@ impl Scrubber {
                 format!("blocks is {blocks:?}, expected 1 to {MAX_SCRUB_BLOCK_COUNT} blocks");
             return Err(Error::InvalidRequest { reason });
         }
+        self.state.lock().last_request = Some((zone, Instant::now()));
         let cell_block_count = self.cluster.get_map().parameters.max_cell_block_count();
         let mut digest = ColumnDigest::new(seed);
         for first_block in blocks.clone().step_by(cell_block_count as usize) {

@@ -69,6 +69,7 @@ The figures are three minutes after one of warm-up, with one serial caller and o
 
 On 88db1097, the pauses gave 0 to 5 terms in two minutes with seeds 0 to 5, and 1 to 6 handovers of the shard and the map together. The test's limit of two terms had never run, and failed with three.
 Two of those were elections after a pause beyond the lease, which the rule does not concern. So that test now limits the handovers of both groups to two. Its seed has two, and seeds 3 and 4 exceed that.
+That left elections and latency unchecked. The test now also limits the terms to two more than the leader's pauses of 270 ms, which can outlast its lease, and each call to 1.5 s. Another test fails if the counted log message changes.
 
 So the handovers bought at most 3% of calls. The history needs about a minute, in which leaders still move. A machine that is bad for minutes, beside voters that are not, still hands over, as it should.
 The full cluster's contention was partly of that kind, so its count will not fall to zero.

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use shinglefs_client::{Access, WritePosition};
+use shinglefs_client::{Access, Client, WritePosition};
 use shinglefs_protocol::InodeId;
-use shinglefs_sim::files::{create_path, describe_inode};
+use shinglefs_sim::files::{create_directory_on, create_path, describe_inode};
 use shinglefs_sim::{Cluster, ClusterOptions};
+use tokio::time::{Instant, sleep};
 
 use crate::fixture::{get_seed, measure_duration, write_files};
 
@@ -78,4 +79,52 @@ fn poll_for_recalls_causes_no_ping() {
         "{ping_count} pings, expected at most {max_count}"
     );
     cluster.run_on_client(0, async move |_| file.close().await.unwrap());
+}
+
+/// Returns the requests for each 100 walks, while five threads walk four directories for 10 s.
+fn count_requests_of_walks(delay: Duration) -> u64 {
+    let mut cluster = start_cluster();
+    cluster.run_on_client(0, async |client| {
+        let mut parent = InodeId::ROOT;
+        for _ in 0..4 {
+            parent = create_directory_on(&client, &create_path(parent, "directory"), 0).await;
+        }
+    });
+    let mount = &cluster.hosts[cluster.options.node_count].name;
+    cluster.network.set_host_delay(mount, delay);
+    let mut walk_count = 0;
+    let request_count = count_requests(&mut cluster, &["LookUp", "GetAttributes"], |cluster| {
+        let walk_paths = async |client: Client| {
+            let (end_time, mut count) = (Instant::now() + Duration::from_secs(10), 0);
+            while Instant::now() < end_time {
+                let mut parent = InodeId::ROOT;
+                for _ in 0..4 {
+                    let attributes = client.look_up(parent, "directory".into()).await.unwrap();
+                    parent = attributes.inode;
+                }
+                sleep(
+                    client
+                        .cluster()
+                        .environment()
+                        .add_jitter(Duration::from_millis(20)),
+                )
+                .await;
+                count += 1;
+            }
+            count
+        };
+        for task in [(); 5].map(|()| cluster.spawn_on_client(0, walk_paths)) {
+            walk_count += cluster.wait_for_task("the walks", task);
+        }
+    });
+    println!("delay={delay:?} walk_count={walk_count} request_count={request_count}");
+    request_count * 100 / walk_count
+}
+
+#[test]
+#[ignore = "K502 is open: a reply that takes longer than a renewal lasts renews no lease"]
+fn walks_need_few_requests_however_slowly_the_shard_answers() {
+    let counts =
+        [1, 50, 100, 150, 250].map(|ms| count_requests_of_walks(Duration::from_millis(ms)));
+    assert!(counts.iter().all(|&count| count < 100), "{counts:?}");
 }

@@ -57,11 +57,22 @@ A mount finds a second silent node only 225 to 400 ms after its first append, an
 So a mount whose call to the shard had just been repeated probed each node with its first append (d41130fb). A checkpoint with the same faults then wasted 16.
 But in 72 checkpoints of *Partitions*, the mean was 1,219 ms with it and 1,218 without, and two exceeded 1.5 s either way. It was not kept.
 
+## Checks of the paths in each term
+
+A mount whose leader is silent checks its paths to the followers. It did so at most every 10 s, so a second failover within that time added the search for a relay to the election.
+The interval now starts at 2 s in each term, and doubles up to 10 s. These are the eight checkpoints of the ignored test, with seeds 0 to 5:
+
+| Interval | Over 1.5 s, of 48 | Worst |
+|---|---|---|
+| 10 s | 10 | 1.99 s |
+| Always 2 s, which would cost an overloaded leader's followers five times the pings | 3 | 1.61 s |
+| **2 s in a new term, then doubling** | 3 | 1.61 s |
+
+Those three were not traced.
+
 ## What remains
 
 - **K430.** An election takes 0.4 s, a search for a relay ends after 0.6 s, and the transfer on the other nodes then takes 0.65 to 0.8 s. Most such checkpoints take 1.2 to 1.45 s, so a few exceed 1.5 s.
-  On 4bff1de1 the ignored test passes with seeds 0 and 2, and fails with 1, 3 and 4: four of 40 checkpoints exceed 1.5 s, and the worst takes 1.68 s.
-  A mount checks its paths to the followers at most every 10 s, so a second failover within that time adds the search to the election.
 - The pause of 2.6 s at full size was on a machine with 76% steal, and the 25 handovers without a fault were on such machines. Neither was reproduced or changed.
 - A leader whose metadata drive has failed refuses calls at once, but its followers still wait for its lease, 0.36 s. Not tried: a handover from a replica that has stopped.
 - A new leader's fences on its silent predecessor hold their drives for 0.2 s. Not tried: avoiding that node from the start of the term.
@@ -73,3 +84,5 @@ That transfer takes 2.5 instead of 2.2 s. While segments overlap, each grant vis
 ## Tests
 
 `snapshot_transfer_leaves_most_of_the_drive_time_to_commits` and `backlog_of_each_drive_is_bounded_however_many_segments_share_it` fail without the fixes. In the second, a drive had up to 16 cells queued.
+
+`path_checks_back_off_within_a_term_and_resume_in_the_next` checks the intervals. The ignored test of K430 in `leader_links.rs` is the only one that shows a slow checkpoint beside a failing leader; none has the size of K501.

@@ -35,13 +35,42 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = LEADER_HOLD_TIME.saturating_add(Duration::from_secs(1));
 /// One of the voters may be the second node that has failed.
 const MAX_HELD_PROBE_COUNT: usize = 2;
-/// The checks of the paths to the voters then add a fifth to the probes of an overload.
-const MIN_PATH_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The interval between checks of the paths to the voters doubles within a term.
+const MIN_PATH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The checks then add a fifth to the probes of an overload.
+const MAX_PATH_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const PROBED_SEED_COUNT: usize = 5;
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(40);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(150);
+
+/// When a silent leader starts a search for relays to its possible successors.
+#[derive(Default)]
+struct PathCheckSchedule {
+    /// The leader's term at the last check, and the time of that check.
+    last_check: Option<(u64, Instant)>,
+    interval: Duration,
+}
+
+impl PathCheckSchedule {
+    /// Returns whether a check is due while the leader of `term` is silent.
+    fn start_check(&mut self, term: u64) -> bool {
+        let is_same_term = self
+            .last_check
+            .is_some_and(|(last_term, _)| last_term == term);
+        let interval = match is_same_term {
+            true => self.interval,
+            false => MIN_PATH_CHECK_INTERVAL,
+        };
+        let is_due = (self.last_check).is_none_or(|(_, time)| time.elapsed() >= interval);
+        if is_due {
+            self.last_check = Some((term, Instant::now()));
+            self.interval = MAX_PATH_CHECK_INTERVAL.min(interval * (1 + u32::from(is_same_term)));
+        }
+        is_due
+    }
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum RouteState {
@@ -127,7 +156,7 @@ struct Probes {
     last_start_time: Option<Instant>,
     /// When a leader last gave a final answer.
     reply_time: Option<Instant>,
-    path_check_time: Option<Instant>,
+    path_checks: PathCheckSchedule,
     /// Selects the voter that was probed last. It starts at a random value.
     voter_cursor: Option<u32>,
     /// Each returns its target.
@@ -290,10 +319,9 @@ impl LeaderRouter {
             return;
         }
         probes.last_start_time = Some(Instant::now());
-        if known_leader.is_some()
-            && (probes.path_check_time).is_none_or(|time| time.elapsed() >= MIN_PATH_CHECK_INTERVAL)
+        if let Some(leader) = &known_leader
+            && probes.path_checks.start_check(leader.term)
         {
-            probes.path_check_time = Some(Instant::now());
             (self.list_followers(group).iter())
                 .for_each(|address| self.rpc.start_path_check(address));
         }
@@ -381,5 +409,20 @@ impl LeaderRouter {
                 .get(voter_cursor % addresses.len().max(1))
                 .cloned(),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn path_checks_back_off_within_a_term_and_resume_in_the_next() {
+        let (mut schedule, mut check_seconds) = (PathCheckSchedule::default(), Vec::new());
+        for second in 0..40 {
+            check_seconds.extend(schedule.start_check(second / 35).then_some(second));
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(check_seconds, [0, 2, 6, 14, 24, 34, 36, 38]);
     }
 }

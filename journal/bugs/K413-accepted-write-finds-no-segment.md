@@ -39,15 +39,19 @@ The seed passes with that change alone.
 
 Writers on every shard filled 12 drives of 64 zones three times, with 3efab005. With 4 and 8 shards, every call returned.
 
-| Case | Result | Why it stays |
+| Case | Result | Why it stayed |
 |---|---|---|
 | 12 shards (K413) | In the third fill, two stripes waited over 114 s at 96.2% full | The 12 empty zones were the cleaner's reserve. Without it, no deletion could free a segment (I13). The tails of the other 11 shards cannot be shared (I5) |
 | 4 or 8 shards and a killed node (K415) | At 87% to 88% full, writes and closes waited over 160 s | The available bytes are on the absent node: 11 to 17 zones were empty on the others, of which 11 are the cleaner's reserve. `ENOSPC` for an outage was [rejected](../enospc.md) |
 
-## What remains
+## The tails of other shards
 
-Reports are up to a second old, and padding is not predicted, so credit stays an estimate. The last resort has zones for about a third as many shards as the rebuilds have zones.
+The simulator reproduced the case of 12 shards in 1 of 8 seeds of three fills, with zones of 256 KiB. Two shards waited with half a segment each. The zones of rebuilds were used up, and the other ten shards held tails of up to 88% of a segment.
 
-| Not built | Reason |
-|---|---|
-| Grant the last credit only against the shard's open segments | Those are sealed by age and by faults while the credit lasts, so it needs the same last resort |
+Those tails now return as zones, and the last resort takes only the columns that it needs: see [backed-credit.md](../backed-credit.md). The same eight seeds then passed, with at most 28 s for a `close`.
+
+Reports are up to a second old, and padding is not predicted, so credit stays an estimate that those two sources have to cover. Granting the last credit only against a shard's open segments was not built. Those are sealed by age and by faults while the credit lasts, so it needs the same last resort.
+
+## Tests
+
+`simulator::space_waits::accepted_writes_commit_with_as_many_shards_as_drives`, `accepted_writes_of_many_shards_commit_at_the_end_of_a_fill`, and the scenario `space/statfs_counts_segments_of_idle_shards`.

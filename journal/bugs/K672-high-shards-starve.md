@@ -18,6 +18,8 @@ Each shard reports how long its oldest request has waited, and the oldest goes f
 
 The existing `longest_wait` was not reused. The allocator serves the shard with the highest first, so an accepted write would have waited behind a request that waits for its commit.
 
+Ages from different reports do not order the shards, so tickets have replaced them ([K850](K850-waiting-shards-yield-to-each-other.md)).
+
 ## Cost
 
 A field in each shard's report. The fix takes effect with `upgrade finalize`.

@@ -20,13 +20,15 @@ While bytes are reserved, `statfs` shows that much less.
 
 ## What remains
 
-Two shards can still grant the same last bytes within one report, which this space has to absorb. A single `fallocate` of all available bytes gets no such space, and many short, scattered writes can add more padding than 1/32.
+A single `fallocate` of all available bytes gets that space only from the zone of each drive that is kept for partly written segments, and many short, scattered writes can add more padding than 1/32.
 
 ## Tests
 
 `accepted_and_reserved_bytes_commit_after_random_calls_at_a_limit`, with the seeds 124 and 414.
 
-An independent test showed that concurrent calls on four shards still reserve about three segments too many, in one round of nine: 442 of 416 MiB, where 7321e86e reserved 522. That is open.
+## Concurrent reservations
+
+An independent test showed that concurrent calls on four shards still reserve about three segments too many, in one round of nine: 442 of 416 MiB, where 7321e86e reserved 522.
 
 The excess arises because each summary renews a shard's share before it has the other shards' latest grants, and reservations use up a share at once. Such a delayed feedback stays within the limit only if a share is at most a quarter of the present one.
 
@@ -36,4 +38,8 @@ The excess arises because each summary renews a shard's share before it has the 
 | A shard's reserved bytes reduce its share, down to a quarter (14de6ed8) | No excess in 25 rounds, but `ENOSPC` at 314 to 362 MiB, and rounds of 3 to 7 s instead of 1.9 s |
 | Also, a waiting reservation spends no spare credit, which leaves its waiter behind | The same |
 
-Neither was kept. With the smaller share, all shards wait at once, and concurrent large reservations count each other, so all are refused. A fix must refuse only the latest of them, without a deadlock beside a waiting write.
+With the smaller share, all shards wait at once, and concurrent large reservations counted each other, so all were refused.
+
+The smaller share is now kept, and a large reservation is refused only for the requests of lower shards. It waits for those with an earlier ticket, and a refused one stops waiting, so no cycle forms. The scenario `K750` passes all 25 rounds. Its cost is 0.6 s for each `fallocate` above a quarter of its shard's share.
+
+`concurrent_reservations_stay_within_available_bytes` and `exactly_one_of_exclusive_reservations_is_granted_for_any_tickets` check the two rules.

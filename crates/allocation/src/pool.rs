@@ -12,7 +12,7 @@ use shinglefs_protocol::grant::{
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::share::Requester;
 use shinglefs_protocol::{
-    BLOCK_PAYLOAD_BYTES, Error, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result,
+    BLOCK_PAYLOAD_BYTES, Error, MAX_COLUMN_COUNT, PARITY_COLUMN_COUNT, Result, ShardId,
 };
 use tokio::time::Instant;
 
@@ -161,6 +161,10 @@ impl Pool {
             report.waiting_request_count += self.waiters.len() as u64;
             report.longest_wait = report.longest_wait.max(self.get_longest_wait(now));
         }
+    }
+
+    fn find_shard(&self) -> Option<ShardId> {
+        Some(self.waiters.front()?.request.shard)
     }
 
     fn is_foreground(&self) -> bool {
@@ -414,6 +418,7 @@ impl Pool {
         self.check_turn(purpose, wait_duration, context)?;
         let reservation = reservation.as_ref();
         let columns = context.placer.choose_nodes(&PlacementRequest {
+            shard: self.find_shard(),
             stream: self.stream,
             purpose,
             wait_duration: wait_duration
@@ -464,7 +469,11 @@ impl Pool {
             .count() as u64;
         let writable_count = placer.usage.writable_segment_count;
         // A staging segment fits three nodes, so it would take each zone before a wider one fits.
-        if self.is_foreground() && earlier_count >= writable_count.max(1) {
+        // The zones of rebuilds are only for accepted writes, and an earlier wait may be one for credit.
+        if self.is_foreground()
+            && earlier_count >= writable_count.max(1)
+            && !placer.can_use_repair_zones(purpose, self.find_shard(), wait_duration)
+        {
             return Err(format!(
                 "{writable_count} segments are writable, and {earlier_count} shards have waited longer"
             ));
@@ -545,6 +554,6 @@ impl Pool {
 fn get_condition(purpose: Purpose) -> Condition {
     match purpose {
         Purpose::LastResort | Purpose::AcceptedWrites => Condition::Impaired,
-        Purpose::Space | Purpose::Throughput => Condition::Healthy,
+        Purpose::Space | Purpose::Throughput | Purpose::Narrowing => Condition::Healthy,
     }
 }

@@ -20,5 +20,5 @@ pub use parity_balance::ParityBalance;
 pub use racks::RackRule;
 pub use rebalance::select_moved_column;
 pub use segment_placer::{ColumnPlacement, PlacementRequest, Placer, Purpose};
-pub use space::SpaceTracker;
+pub use space::{SpaceBacking, SpaceTracker, can_free_zones, tails};
 pub use writable_nodes::WritableNodes;

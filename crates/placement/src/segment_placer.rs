@@ -8,16 +8,17 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
-use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage};
+use shinglefs_protocol::cluster::{ClusterMap, ClusterUsage, ShardReport};
 use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::grant::{Lag, ReserveSpace};
 use shinglefs_protocol::segment::Stream;
 use shinglefs_protocol::{
-    DriveId, Error, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT,
+    DriveId, Error, MAX_COLUMN_COUNT, MIN_COLUMN_COUNT, NodeId, PARITY_COLUMN_COUNT, ShardId,
 };
 use tokio::time::Instant;
 
-use crate::WritableNodes;
+use crate::tails::{are_tails_unclaimed, compute_narrow_width, has_stalled_writer};
+use crate::{SpaceBacking, WritableNodes};
 
 /// Covers the time that the map leader needs to declare a node down or a drive slow.
 const SUSPICION_DURATION: Duration = Duration::from_secs(3);
@@ -31,6 +32,9 @@ const FOREIGN_RESERVE_DELAY: Duration = Duration::from_secs(3);
 /// If the other copies have freed no segment for this long, the empty zones are on too few nodes, and
 /// a copy accepts the narrowest destination that takes fewer zones than it frees.
 const NARROWING_DELAY: Duration = Duration::from_secs(10);
+/// An accepted write waits this long for the cleaner, and for the tails of other shards, before it takes the
+/// zones that are reserved for rebuilds.
+const REPAIR_ZONE_DELAY: Duration = Duration::from_secs(15);
 
 /// Why a segment is opened.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,13 +43,17 @@ pub enum Purpose {
     Space,
     /// The same, after no placement without avoided drives was found.
     LastResort,
-    /// The same on an exhausted cluster, where only the zones that are reserved for rebuilds remain.
+    /// The same where only the zones that are reserved for rebuilds remain.
     AcceptedWrites,
+    /// A copy returns the tail of its victim to the writers of other shards; see [`crate::tails`].
+    Narrowing,
     /// The healthy segments have a backlog, so the new one shares no drive with them.
     Throughput,
 }
 
 pub struct PlacementRequest<'a> {
+    /// That of the waiting stripes, if there are any.
+    pub shard: Option<ShardId>,
     pub stream: Stream,
     pub purpose: Purpose,
     pub wait_duration: Duration,
@@ -200,7 +208,7 @@ impl Placer {
             && self.usage.live_bytes as f64 > narrow_share * self.usage.capacity_bytes as f64;
         let min_width = match (stream, request.purpose) {
             (_, Purpose::Throughput) => unavoided_count.max(reduced_width),
-            (_, Purpose::AcceptedWrites) => MIN_COLUMN_COUNT,
+            (_, Purpose::AcceptedWrites | Purpose::Narrowing) => MIN_COLUMN_COUNT,
             (Stream::Survivor(_), Purpose::Space) if needs_avoided_nodes => max_width,
             (Stream::Survivor(_), _) => match request.reservation {
                 Some(copy) if request.wait_duration >= NARROWING_DELAY => copy.min_column_count,
@@ -296,17 +304,19 @@ impl Placer {
                 return Ok(columns);
             }
             let result = self.choose_columns(request, MAX_COLUMN_COUNT, |_| class);
-            // No further credit is granted, and the writes that had some must not wait for a deletion.
             if result.is_err()
-                && self.usage.is_exhausted
                 && class == AllocationClass::Foreground
-                && request.purpose == Purpose::LastResort
+                && self.can_use_repair_zones(request.purpose, request.shard, request.wait_duration)
             {
                 let request = PlacementRequest {
                     purpose: Purpose::AcceptedWrites,
                     ..*request
                 };
-                let width = self.divide_repair_zones();
+                // A wider segment would take the zones of other shards' accepted writes.
+                let width = compute_narrow_width(
+                    self.get_promised_bytes(request.shard),
+                    &self.map.parameters,
+                );
                 return self.choose_columns(&request, width, |_| AllocationClass::Repair);
             }
             return result;
@@ -316,6 +326,17 @@ impl Placer {
             true => AllocationClass::Clean,
             false => AllocationClass::Repair,
         };
+        if let Some(width) = self.find_narrow_width(reservation, victim_nodes.len()) {
+            let request = PlacementRequest {
+                purpose: Purpose::Narrowing,
+                ..*request
+            };
+            if let Ok(columns) = self.choose_columns(&request, width, get_class)
+                && columns.len() == width
+            {
+                return Ok(columns);
+            }
+        }
         match self.choose_columns(request, MAX_COLUMN_COUNT, get_class) {
             Err(_) if request.wait_duration >= FOREIGN_RESERVE_DELAY => {
                 self.choose_columns(request, victim_nodes.len(), |_| AllocationClass::Clean)
@@ -324,18 +345,36 @@ impl Placer {
         }
     }
 
-    /// Returns the width at which each shard with a waiting write gets a segment. Its credit was only a
-    /// share of the last writable one, and it cannot use the tail of another shard.
-    fn divide_repair_zones(&self) -> usize {
-        let zone_count: u32 = (self.nodes.drives.keys())
-            .map(|&node| {
-                self.usage
-                    .count_available_zones(node, AllocationClass::Repair)
-            })
-            .sum();
-        let shard_count =
-            (self.usage).sum_shards(|shard| u64::from(shard.allocation.waiting_request_count > 0));
-        (zone_count as usize / shard_count.max(1) as usize).max(MIN_COLUMN_COUNT)
+    /// Whether a mount's stripe may take the zones that are reserved for rebuilds. Its bytes are accepted, and
+    /// must wait neither for a deletion nor for an absent node. Further credit requires a segment, so this ends.
+    pub fn can_use_repair_zones(
+        &self,
+        purpose: Purpose,
+        shard: Option<ShardId>,
+        wait_duration: Duration,
+    ) -> bool {
+        purpose == Purpose::LastResort
+            && (self.usage.is_exhausted
+                || wait_duration >= REPAIR_ZONE_DELAY
+                    && self.get_promised_bytes(shard) > 0
+                    && SpaceBacking::from_usage(&self.usage, &self.map).trusted_bytes == 0)
+    }
+
+    fn get_promised_bytes(&self, shard: Option<ShardId>) -> u64 {
+        let report = shard.and_then(|shard| self.usage.shards.get(usize::from(shard.0)));
+        report.map_or(0, ShardReport::get_promised_bytes)
+    }
+
+    /// Returns the width of a copy whose shard gives up its tails. With the garbage for a whole segment, a
+    /// shard frees more zones at the full width.
+    fn find_narrow_width(&self, copy: &ReserveSpace, freed_zone_count: usize) -> Option<usize> {
+        let report = self.usage.shards.get(usize::from(copy.shard.0))?;
+        let width = compute_narrow_width(copy.length_bytes, &self.map.parameters);
+        (width <= freed_zone_count
+            && report.maintenance.reclaimable_zone_count <= self.nodes.get_width() as u64
+            && has_stalled_writer(&self.usage)
+            && are_tails_unclaimed(&self.usage, copy.shard))
+        .then_some(width)
     }
 
     /// Fails if a segment on `nodes` would take reserved zones that the cleaner may not get back (I13).
@@ -350,7 +389,10 @@ impl Placer {
         let (stream, width) = (request.stream, nodes.len());
         let exceeds_class =
             |class| (nodes.iter()).any(|&node| self.usage.count_available_zones(node, class) == 0);
-        if request.purpose == Purpose::AcceptedWrites || !exceeds_class(AllocationClass::Foreground)
+        if matches!(
+            request.purpose,
+            Purpose::AcceptedWrites | Purpose::Narrowing
+        ) || !exceeds_class(AllocationClass::Foreground)
         {
             return Ok(());
         }

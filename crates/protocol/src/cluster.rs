@@ -247,9 +247,17 @@ pub struct ShardReport {
     pub maintenance: MaintenanceReport,
     pub allocation: AllocationReport,
     pub trash: crate::trash::TrashReport,
-    /// How long the oldest write has waited for credit. Since protocol version 10.
+    /// The lowest ticket of the requests that wait for credit. A new request's ticket exceeds those of all
+    /// reports. Since protocol version 10.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub credit_wait: Option<Duration>,
+    pub credit_ticket: Option<u64>,
+}
+
+impl ShardReport {
+    /// Returns the bytes that mounts may write without a refusal, or have buffered.
+    pub fn get_promised_bytes(&self) -> u64 {
+        self.outstanding_credit_bytes + self.fallocated_bytes
+    }
 }
 
 /// The writers to which a shard cannot grant a stripe.

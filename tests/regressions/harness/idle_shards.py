@@ -9,6 +9,8 @@ from harness.scenario import IS_CONTROL, run_scenario
 from harness.shards import create_shard_directories
 
 SHARD_COUNT, FILL_FRACTION, SEGMENT_BYTES = 12, 0.75, 8 * MIB
+# The capacity that a segment of three columns takes.
+NARROW_SEGMENT_BYTES = 0.3 * SEGMENT_BYTES
 
 
 def check_fill(cluster, are_files_removed):
@@ -30,9 +32,9 @@ def check_fill(cluster, are_files_removed):
     expected_bytes = FILL_FRACTION * capacity_bytes
     if not (IS_CONTROL or are_files_removed):
         status = os.statvfs(cluster.mounts[0])
-        # The other shards keep one segment each, and `statfs` is exact to one segment.
+        # The other shards keep one narrow segment each, and `statfs` is exact to one segment.
         expected_bytes = max(
-            expected_bytes - (SHARD_COUNT - 1) * SEGMENT_BYTES,
+            expected_bytes - (SHARD_COUNT - 1) * NARROW_SEGMENT_BYTES,
             status.f_bavail * status.f_frsize - SEGMENT_BYTES,
         )
     for index in range(int(expected_bytes / len(data))):

@@ -57,6 +57,37 @@ fn writer_waits_without_a_victim_while_space_can_return() {
     }
 }
 
+/// Only reserved zones are left, and the cluster is not exhausted.
+#[test]
+fn accepted_write_gets_a_narrow_segment_after_a_bounded_wait() {
+    let stop_node: fn(&mut Model) = |model| {
+        model.change_map(|map| map.nodes.get_mut(&NodeId(0)).unwrap().liveness = NodeLiveness::Down)
+    };
+    let remove_victims: fn(&mut Model) = |model| model.shard.maintenance = Default::default();
+    let keep_victims: fn(&mut Model) = |_| {};
+    for (change_model, max_wait_duration) in [
+        (stop_node, 15 * SECOND),
+        (remove_victims, 15 * SECOND),
+        (keep_victims, 60 * SECOND),
+    ] {
+        let mut model = create_model_with_garbage();
+        model.shard.live_bytes = model.shard.live_bytes / 90 * 85;
+        model.shard.outstanding_credit_bytes = 1;
+        change_model(&mut model);
+        set_available_zones(&mut model, 0..12, 0);
+        for wait_duration in [max_wait_duration - 5 * SECOND, max_wait_duration] {
+            model.shard.allocation.longest_wait = wait_duration;
+            assert!(!model.advance_time(TICK).is_exhausted);
+            let request = GrantStripe {
+                wait_duration,
+                ..model.build_request(BULK, 0)
+            };
+            let width = model.place_request(request).ok().map(|drives| drives.len());
+            assert_eq!(width, (wait_duration == max_wait_duration).then_some(3));
+        }
+    }
+}
+
 #[test]
 fn last_available_bytes_are_exhausted_without_a_victim_and_after_narrowing() {
     let mut model = create_model_with_garbage();

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shinglefs_metadata::ShardLeader;
+use shinglefs_placement::tails::{are_tails_unclaimed, has_stalled_writer};
 use shinglefs_protocol::cluster::{ClusterUsage, MaintenanceReport, NodeLiveness};
 use shinglefs_protocol::drive::{AllocationClass, IoClass};
 use shinglefs_protocol::segment::{Segment, SegmentState};
@@ -176,12 +177,6 @@ impl Planner {
         report.is_some_and(|report| report.allocation.waiting_request_count > 0)
     }
 
-    /// Whether a writer of any shard has waited for [`STALL_TIMEOUT`]. Less garbage than one destination
-    /// can still free zones for it, if a victim fits into a tail or into a narrower segment.
-    fn has_stalled_writer(&self) -> bool {
-        (self.usage.shards.iter()).any(|shard| shard.allocation.longest_wait >= STALL_TIMEOUT)
-    }
-
     fn get_deficit(&self) -> u64 {
         let usage = &self.usage;
         usage
@@ -272,8 +267,9 @@ impl Planner {
             has_writable_segment: self.usage.writable_segment_count > 0,
             is_space_scarce: self.usage.is_below_lower_watermark(),
             has_faulty_node,
-            needs_tail: self.usage.writable_segment_count == 0
-                && (self.has_waiting_writer() || self.has_stalled_writer()),
+            needs_tail: self.usage.writable_segment_count == 0 && self.has_waiting_writer()
+                || has_stalled_writer(&self.usage),
+            are_tails_unclaimed: are_tails_unclaimed(&self.usage, self.leader.shard()),
             is_stalled: self.is_stalled() && self.usage.writable_segment_count == 0,
             is_idle: self.is_idle(),
             has_waiting_writer: self.has_waiting_writer(),

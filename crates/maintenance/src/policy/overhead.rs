@@ -2,6 +2,7 @@
 //!
 //! The measure ignores faults, so that a slow drive or an absent node never reduces the available bytes.
 
+use shinglefs_placement::tails::compute_narrow_width;
 use shinglefs_protocol::PARITY_COLUMN_COUNT;
 use shinglefs_protocol::segment::{Segment, SegmentState};
 
@@ -44,11 +45,15 @@ impl Overhead {
     }
 
     /// A segment belongs to one shard (I5), so packed bytes leave a tail that only this shard's writers
-    /// can fill. It is unreclaimable unless `has_writer`. Garbage does not count as part of it, so that a
-    /// deletion raises the available bytes.
+    /// can fill. What the narrowest segment leaves of it is unreclaimable unless `has_writer`. Garbage does
+    /// not count as part of it, so that a deletion raises the available bytes.
     pub fn compute_unreclaimable_bytes(&self, has_writer: bool, topology: &Topology) -> u64 {
-        let packed_bytes = (self.packable_live_bytes).next_multiple_of(get_segment_bytes(topology));
-        let tail_bytes = (packed_bytes - self.packable_live_bytes).min(self.unwritten_bytes);
+        let (segment_bytes, width) = (get_segment_bytes(topology), topology.get_full_width());
+        let remainder_bytes = self.packable_live_bytes % segment_bytes;
+        let narrow_width = compute_narrow_width(remainder_bytes, &topology.parameters).min(width);
+        let tail_bytes = (segment_bytes * narrow_width as u64 / width as u64 - remainder_bytes)
+            .min(self.unwritten_bytes)
+            * u64::from(remainder_bytes > 0);
         self.permanent_bytes + tail_bytes * u64::from(!has_writer)
     }
 }

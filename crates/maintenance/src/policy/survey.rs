@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use shinglefs_placement::tails::compute_narrow_width;
 use shinglefs_protocol::cluster::MaintenanceReport;
 use shinglefs_protocol::file::Timestamp;
 use shinglefs_protocol::segment::{OLDEST_GENERATION, Segment, SegmentState, Stream};
@@ -11,6 +12,7 @@ use shinglefs_protocol::{
 };
 
 use super::cleaning::{scale_age, score_urgent_victim, score_victim};
+use super::layout::add_max_padding;
 use super::overhead::Overhead;
 use super::repair::{ColumnFaults, Repair, select_repair};
 use super::topology::Topology;
@@ -40,8 +42,10 @@ pub struct SurveyInput<'a> {
     /// Whether nothing is writable, and no shard has copied or released anything for a while.
     pub is_stalled: bool,
     /// Whether nothing is writable, and a mount waits for a segment of the shard. It then takes any tail.
-    /// A long wait on another shard counts too.
+    /// A long wait on another shard counts too, because a victim may fit into a tail or a narrower segment.
     pub needs_tail: bool,
+    /// See [`shinglefs_placement::tails::are_tails_unclaimed`].
+    pub are_tails_unclaimed: bool,
     /// Whether mounts have stopped writing to the shard.
     pub is_idle: bool,
     /// Whether a mount waits for a segment of the shard.
@@ -216,9 +220,9 @@ struct Candidates {
     open_destination: Option<SegmentId>,
     has_blocked_victim: bool,
     /// Whether a waiting writer would find a last resort among `victims`.
-    has_closed_victim: bool,
+    has_last_resort_victim: bool,
     /// Those `victims` whose copy helps even if it frees no segment: it returns a zone to the cleaner's
-    /// reserve, or turns garbage into a tail that a mount waits for.
+    /// reserve, turns garbage into a tail that a mount waits for, or takes fewer columns.
     last_resort_victims: Vec<(f64, SegmentId)>,
     staging: VecDeque<SegmentId>,
     /// The other segments whose width should change.
@@ -291,7 +295,12 @@ impl Candidates {
                 .any(|drive| topology.is_faulty(drive))
         };
         let is_closed = is_sealed || is_faulty();
-        self.has_closed_victim |= is_closed;
+        let padded_bytes = add_max_padding(segment.live_bytes as usize) as u64;
+        let is_last_resort = is_closed
+            || input.are_tails_unclaimed
+                && compute_narrow_width(padded_bytes, &topology.parameters)
+                    < topology.count_writable_columns(segment);
+        self.has_last_resort_victim |= is_last_resort;
         let age = scale_age(
             input
                 .shard_written_bytes
@@ -309,7 +318,7 @@ impl Candidates {
             false => (score_victim(utilization, age), id),
         };
         self.last_resort_victims
-            .extend((holds_reserve || input.needs_tail && is_closed).then_some(entry));
+            .extend((holds_reserve || input.needs_tail && is_last_resort).then_some(entry));
         if is_closed || holds_reserve || !matches!(segment.stream, Stream::Survivor(_)) {
             self.victims.push(entry);
         } else if segment.stream == Stream::Survivor(OLDEST_GENERATION)
@@ -333,7 +342,9 @@ impl Candidates {
         let column_count = input.topology.get_destination_column_count();
         if column_count.is_none_or(|count| self.reclaimable_zone_count < count as f64) {
             survey.victims = select_best_victims(self.last_resort_victims, 1).into();
-            if !input.has_writable_segment && (self.has_blocked_victim || self.has_closed_victim) {
+            if !input.has_writable_segment
+                && (self.has_blocked_victim || self.has_last_resort_victim)
+            {
                 survey.report.reclaimable_zone_count = self.reclaimable_zone_count.ceil() as u64;
                 survey.report.best_victim_score = f64::MIN_POSITIVE;
             }
@@ -398,6 +409,7 @@ mod tests {
             has_faulty_node: false,
             is_stalled: false,
             needs_tail: false,
+            are_tails_unclaimed: false,
             is_idle: false,
             has_waiting_writer: false,
             idle_segments: segments.iter().map(|segment| segment.layout.id).collect(),

@@ -220,10 +220,14 @@ impl Topology {
 
     /// Like [`Self::get_utilization`], if all nodes had only the cleaner's reserve left.
     pub fn get_reserve_utilization(&self, segment: &Segment) -> Option<f64> {
-        let width = self.count_columns_on(segment, &self.writable_nodes);
+        let width = self.count_writable_columns(segment);
         Some(
             self.compute_copy_utilization(segment, width.min(self.get_destination_column_count()?)),
         )
+    }
+
+    pub fn count_writable_columns(&self, segment: &Segment) -> usize {
+        self.count_columns_on(segment, &self.writable_nodes)
     }
 
     fn count_columns_on(&self, segment: &Segment, nodes: &BTreeSet<NodeId>) -> usize {

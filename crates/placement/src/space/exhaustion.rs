@@ -19,7 +19,8 @@ pub(super) struct ExhaustionDetector {
     last_space_time: Instant,
 }
 
-fn can_free_zones(shard: &ShardReport) -> bool {
+/// Whether the shard's cleaner has a victim, or has freed zones that are not reset yet.
+pub fn can_free_zones(shard: &ShardReport) -> bool {
     let report = &shard.maintenance;
     report.pending_reset_count > 0
         || report.reclaimable_zone_count > 0 && report.best_victim_score > 0.0

@@ -1,9 +1,11 @@
 //! Summarizes the reports of drives and shards, for the shards that place segments. It does no I/O.
 
+mod backing;
 mod exhaustion;
 mod imbalance;
 mod reserve;
 mod slow_drives;
+pub mod tails;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,7 +19,9 @@ use tokio::time::Instant;
 use crate::WritableNodes;
 use crate::capacity::{Capacity, count_segments};
 
+pub use backing::SpaceBacking;
 use exhaustion::ExhaustionDetector;
+pub use exhaustion::can_free_zones;
 use reserve::{RepairTimer, can_refill_reserve};
 
 /// Below this, a copy that opens two destinations could take the last of the cleaner's reserve.
@@ -172,12 +176,10 @@ impl SpaceTracker {
         let is_cleaning = usage.sum_shards(|shard| {
             shard.maintenance.cleaning_task_count + shard.maintenance.pending_reset_count
         }) > 0;
-        // The capacity includes the empty zones of absent nodes, which refill the reserve on their return.
-        let is_refill_expected =
-            is_cleaning && can_refill_reserve(&usage) || self.nodes.absent_node_count > 0;
         usage.can_borrow_reserve = !self.repair.update_starvation(&usage, now)
             && usage.writable_segment_count == 0
-            && is_refill_expected;
+            && is_cleaning
+            && can_refill_reserve(&usage);
         (self.usage, self.update_time) = (Arc::new(usage), now);
         self.get_usage()
     }

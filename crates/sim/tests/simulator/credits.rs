@@ -349,7 +349,7 @@ async fn write_files_until_error(client: Client, shard: u16, seed: u64) -> Optio
 /// Each shard's last credit is a fraction of a segment, but it takes zones on several nodes (K413).
 #[test]
 fn accepted_writes_of_many_shards_commit_at_the_end_of_a_fill() {
-    for (seed, shard_count) in [(6, 4), (7, 6)] {
+    for (seed, shard_count) in [(6, 4), (7, 6), (17, 8)] {
         let seed = seed + get_seed();
         let options = ClusterOptions {
             shard_count,

@@ -44,6 +44,7 @@ mod shard_capacity;
 mod slow_links;
 mod slow_rebuild;
 mod space_account;
+mod space_waits;
 mod status;
 mod step_crashes;
 mod stored_cluster;

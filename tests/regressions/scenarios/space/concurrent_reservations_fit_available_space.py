@@ -1,4 +1,3 @@
-# Possible violation: ^used_bytes=\d+, available_bytes=\d+: the write of reserved file \d+ of \d+ is
 # Bug: K750
 """Concurrent `fallocate` calls on four shards reserve only bytes that can then be written.
 

@@ -1,6 +1,6 @@
 # Bug: K274
 """Eleven shards each hold one of the cluster's 31 segments for a file of one byte. A writer on the
-twelfth then gets ENOSPC although `statfs` has shown the space.
+twelfth must get their tails, and what `statfs` has shown.
 
 --control writes nothing on the other shards.
 """

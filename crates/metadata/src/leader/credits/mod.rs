@@ -30,7 +30,7 @@ use super::capacity::MemoryLevel;
 use super::context::LeaderContext;
 use crate::state::ShardState;
 use requirement::{AppendClaims, compute_requirement};
-use space_share::SpaceShare;
+use space_share::{SpaceShare, is_placeholder};
 use table::{CreditTable, Requirement, WaiterId};
 
 /// The summary of the free space reflects a deletion within this time.
@@ -68,7 +68,8 @@ impl CreditService {
     pub fn new(context: Arc<LeaderContext>) -> Self {
         let usage = context.cluster.get_usage();
         let published_bytes = (usage.shards.get(usize::from(context.shard.0)))
-            .map_or(0, |report| report.outstanding_credit_bytes);
+            .filter(|report| !is_placeholder(&usage, report))
+            .map_or(u64::MAX, |report| report.outstanding_credit_bytes);
         Self {
             table: Mutex::new(
                 context
@@ -96,6 +97,7 @@ impl CreditService {
             let mut space = SpaceShare::from_usage(&usage, &map, &report);
             space.add_open_segments(
                 state.segments.list_open_segments().map(AsRef::as_ref),
+                self.context.shard,
                 &usage,
                 &map,
             );
@@ -218,7 +220,7 @@ impl CreditService {
         let (now, map) = (Instant::now(), self.context.cluster.get_map());
         self.access_credits(|table, _| {
             table.add_to_report(report, now);
-            report.credit_wait = (table.find_longest_wait(now))
+            report.credit_ticket = (table.find_lowest_ticket())
                 .filter(|_| map.active_protocol_version >= PROTOCOL_VERSION_10);
         });
     }

@@ -64,6 +64,14 @@ impl Requirement {
     }
 }
 
+struct Waiter {
+    requirement: Requirement,
+    /// Orders the shards. Unlike an age, it is the same in reports of different times.
+    ticket: u64,
+    /// Of its latest request.
+    request_time: Instant,
+}
+
 /// Sums of amounts by account, and by each quota of those accounts.
 #[derive(Default)]
 struct Totals {
@@ -124,8 +132,7 @@ pub struct CreditTable {
     outstanding_space_bytes: u64,
     /// The part of that which restores hold.
     restored_bytes: u64,
-    /// Each with the time of its latest request.
-    waiters: BTreeMap<WaiterId, (Requirement, Instant)>,
+    waiters: BTreeMap<WaiterId, Waiter>,
     waiting: Totals,
     waiting_space_bytes: u64,
     /// What earlier leaders may have granted to the sessions that have not reported yet.
@@ -144,7 +151,7 @@ pub struct CreditTable {
 }
 
 impl CreditTable {
-    /// `published_bytes` is the outstanding credit in the previous leader's last report.
+    /// `published_bytes` is the outstanding credit in the previous leader's last report, or `u64::MAX` without one.
     pub fn new(quotas: &QuotaTable, published_bytes: u64) -> Self {
         let allotments = quotas.allotments().iter();
         Self {
@@ -345,7 +352,7 @@ impl CreditTable {
         space_timeout: Duration,
         now: Instant,
     ) -> Result<bool, FileError> {
-        self.remove_waiter(id);
+        let ticket = self.remove_waiter(id);
         let Requirement {
             account,
             quota,
@@ -385,7 +392,7 @@ impl CreditTable {
             );
         match is_granted {
             true => self.add_credit(session, account, charged_bytes),
-            false => self.add_waiter(id, requirement, now),
+            false => self.insert_waiter(id, requirement, ticket, now),
         }
         Ok(is_granted)
     }
@@ -442,7 +449,7 @@ impl CreditTable {
         wait_duration: Duration,
         now: Instant,
     ) -> bool {
-        self.remove_waiter(id);
+        let ticket = self.remove_waiter(id);
         let outstanding_bytes = self.count_outstanding_space();
         let has_promises =
             has_reservation || self.space.has_promises || outstanding_bytes > self.restored_bytes;
@@ -460,7 +467,7 @@ impl CreditTable {
                 wait_duration,
                 ..Requirement::default()
             };
-            self.add_waiter(id, requirement, now);
+            self.insert_waiter(id, requirement, ticket, now);
         }
         is_granted
     }
@@ -474,33 +481,55 @@ impl CreditTable {
         self.space.is_exceeded(required_bytes, true)
     }
 
-    /// Returns how long the oldest request has waited for credit.
-    pub fn find_longest_wait(&self, now: Instant) -> Option<Duration> {
+    /// Returns [`ShardReport::credit_ticket`].
+    pub fn find_lowest_ticket(&self) -> Option<u64> {
         (self.waiters.values())
-            .filter(|(requirement, _)| requirement.space_bytes > 0)
-            .map(|(requirement, time)| requirement.wait_duration + (now - *time))
-            .max()
+            .filter(|waiter| waiter.requirement.space_bytes > 0)
+            .map(|waiter| waiter.ticket)
+            .min()
     }
 
     pub fn add_waiter(&mut self, id: WaiterId, requirement: Requirement, now: Instant) {
+        let ticket = self.remove_waiter(id);
+        self.insert_waiter(id, requirement, ticket, now);
+    }
+
+    /// `ticket` is that of an earlier request with the same `id`.
+    fn insert_waiter(
+        &mut self,
+        id: WaiterId,
+        requirement: Requirement,
+        ticket: Option<u64>,
+        now: Instant,
+    ) {
         let Requirement { account, quota, .. } = requirement;
-        self.remove_waiter(id);
-        self.waiters.insert(id, (requirement, now));
+        let waiter = Waiter {
+            requirement,
+            ticket: ticket.unwrap_or(self.space.next_ticket),
+            request_time: now,
+        };
+        self.waiters.insert(id, waiter);
         self.waiting_space_bytes += requirement.space_bytes;
         (self.waiting).replace_amount(&self.quotas, account, Amount::default(), quota);
     }
 
-    pub fn remove_waiter(&mut self, id: WaiterId) {
-        if let Some((requirement, _)) = self.waiters.remove(&id) {
-            let Requirement { account, quota, .. } = requirement;
-            self.waiting_space_bytes -= requirement.space_bytes;
-            (self.waiting).replace_amount(&self.quotas, account, quota, Amount::default());
-        }
+    /// Returns its ticket.
+    pub fn remove_waiter(&mut self, id: WaiterId) -> Option<u64> {
+        let Waiter {
+            requirement,
+            ticket,
+            ..
+        } = self.waiters.remove(&id)?;
+        let Requirement { account, quota, .. } = requirement;
+        self.waiting_space_bytes -= requirement.space_bytes;
+        (self.waiting).replace_amount(&self.quotas, account, quota, Amount::default());
+        Some(ticket)
     }
 
     /// Forgets abandoned requests, and the credit of the sessions for which `is_live` does not hold.
     pub fn remove_expired(&mut self, is_live: impl Fn(SessionId) -> bool, now: Instant) {
-        let waiters = (self.waiters.iter()).filter(|(_, (_, time))| now >= *time + WAITER_TIMEOUT);
+        let waiters =
+            (self.waiters.iter()).filter(|(_, waiter)| now >= waiter.request_time + WAITER_TIMEOUT);
         for id in Vec::from_iter(waiters.map(|(id, _)| *id)) {
             self.remove_waiter(id);
         }
@@ -516,7 +545,7 @@ impl CreditTable {
     /// No later grant exceeds the lowered allotments, which the caller must commit.
     pub fn plan_allotments(&mut self, shard_count: usize) -> AllotmentPlan {
         let mut min_requests = BTreeMap::<QuotaKey, Amount>::new();
-        for (requirement, _) in self.waiters.values() {
+        for Waiter { requirement, .. } in self.waiters.values() {
             for key in self.quotas.list_account_keys(requirement.account) {
                 let min_request = min_requests.entry(key).or_default();
                 *min_request = min_request.combine_fields(requirement.quota, |first, second| {
@@ -563,7 +592,7 @@ impl CreditTable {
         let allocation = &mut report.allocation;
         allocation.has_refused_writes |=
             (self.space_refusal_time).is_some_and(|time| now < time + REFUSAL_REPORT_DURATION);
-        for (requirement, _) in self.waiters.values() {
+        for Waiter { requirement, .. } in self.waiters.values() {
             if requirement.space_bytes.min(self.space.segment_bytes) > self.space.deliverable_bytes
             {
                 allocation.waiting_request_count += 1;
@@ -581,6 +610,28 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+
+    #[test]
+    fn waiting_request_keeps_its_ticket_and_precedes_later_requests() {
+        let (mut table, now) = (CreditTable::default(), Instant::now());
+        let request = |table: &mut CreditTable, offset, next_ticket| {
+            (table.space.next_ticket, table.space.segment_bytes) = (next_ticket, 1);
+            let id = WaiterId::Write(SessionId(1), InodeId::ROOT, Some(offset));
+            let requirement = Requirement {
+                space_bytes: 1,
+                ..Requirement::default()
+            };
+            let result = table.grant_credit((SessionId(1), id), requirement, Duration::ZERO, now);
+            assert_eq!(result, Ok(false));
+            id
+        };
+        request(&mut table, 0, 3);
+        request(&mut table, 1, 5);
+        let first_id = request(&mut table, 0, 8);
+        assert_eq!(table.find_lowest_ticket(), Some(3));
+        table.remove_waiter(first_id);
+        assert_eq!(table.find_lowest_ticket(), Some(5));
+    }
 
     #[test]
     fn inherited_space_follows_the_reports_with_one_listing_for_each_expiry() {

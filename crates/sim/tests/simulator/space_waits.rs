@@ -1,0 +1,230 @@
+//! A wait for space precedes the acceptance of a write, and has an end (I22).
+
+use std::mem::replace;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use shinglefs_client::{Client, WritePosition};
+use shinglefs_protocol::{Error, FileError, InodeId};
+use shinglefs_sim::audit::Auditor;
+use shinglefs_sim::files::{create_directory_on, create_path};
+use shinglefs_sim::{Cluster, ClusterOptions};
+use tokio::time::{sleep, timeout};
+
+use crate::fixture::{get_log_level, get_seed, wait_for_status};
+use crate::quotas::create_file;
+
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The longest time without an accepted write, while no node is absent.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+const STEP: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    None,
+    /// `node_count` nodes stop at `fill_percentage`. They return once no write has been accepted for
+    /// `CLOSE_TIMEOUT`.
+    Outage {
+        node_count: usize,
+        fill_percentage: u64,
+    },
+    /// A node stops before the first write, and is declared lost after `CLOSE_TIMEOUT`.
+    Loss,
+    /// Two nodes restart every 8 s.
+    Restarts,
+}
+
+/// Two writers for each shard fill 12 drives of 32 zones.
+#[derive(Clone, Copy, Debug)]
+struct Fill {
+    seed: u64,
+    shard_count: u16,
+    zone_size_bytes: u64,
+    /// Between two files of a writer.
+    max_pause_ms: u64,
+    fault: Fault,
+}
+
+impl Fill {
+    fn new(seed: u64, shard_count: u16, fault: Fault) -> Self {
+        Self {
+            seed: seed + get_seed(),
+            shard_count,
+            zone_size_bytes: 64 << 10,
+            max_pause_ms: 1000,
+            fault,
+        }
+    }
+
+    fn start_cluster(self) -> Cluster {
+        let mut options = ClusterOptions {
+            shard_count: self.shard_count,
+            log_level: get_log_level(),
+            ..ClusterOptions::default()
+        };
+        options.data_geometry.zone_count = 32;
+        options.data_geometry.zone_size_bytes = self.zone_size_bytes;
+        if self.fault == Fault::Loss {
+            options.lost_timeout = CLOSE_TIMEOUT;
+        }
+        Cluster::start(self.seed, options)
+    }
+
+    /// Writes files until `NoSpace`. Returns `false` if a `close` exceeds `CLOSE_TIMEOUT`.
+    async fn write_files(
+        self,
+        client: Client,
+        (directory, writer_index): (InodeId, u64),
+        accepted_count: Arc<AtomicU64>,
+    ) -> bool {
+        let mut generator = ChaCha8Rng::seed_from_u64(self.seed * 100 + writer_index);
+        loop {
+            let file =
+                create_file(&client, directory, &generator.random::<u64>().to_string()).await;
+            let content = vec![1; generator.random_range(1..3 * self.zone_size_bytes as usize)];
+            match file.write(WritePosition::At(0), &content).await {
+                Err(Error::File(FileError::NoSpace)) => return true,
+                result => result.unwrap(),
+            }
+            accepted_count.fetch_add(1, Relaxed);
+            match timeout(CLOSE_TIMEOUT, file.close()).await {
+                Ok(result) => result.unwrap(),
+                Err(_) => return false,
+            }
+            let pause_ms = generator.random_range(0..=self.max_pause_ms);
+            sleep(Duration::from_millis(pause_ms)).await;
+        }
+    }
+
+    /// Asserts that each `close` returns during the fault, and that each writer ends with `NoSpace`.
+    fn check_waits(self) {
+        let mut cluster = self.start_cluster();
+        let mut generator = ChaCha8Rng::seed_from_u64(self.seed);
+        let (mut tasks, accepted_count) = (Vec::new(), Arc::<AtomicU64>::default());
+        let directories = Vec::from_iter((0..self.shard_count).map(|shard| {
+            cluster.run_on_client(0, async move |client| {
+                create_directory_on(&client, &create_path(InodeId::ROOT, shard), shard).await
+            })
+        }));
+        for writer_index in 0..2 * directories.len() {
+            let writer = (directories[writer_index / 2], writer_index as u64);
+            tasks.push(cluster.spawn_on_client(writer_index % 2, |client| {
+                self.write_files(client, writer, accepted_count.clone())
+            }));
+        }
+        let (mut down_nodes, mut has_outage_started) = (Vec::new(), false);
+        let (mut known_count, mut idle_duration) = (0, Duration::ZERO);
+        for step in 0.. {
+            let usage = cluster.get_auditor().cluster.get_usage();
+            let (stopped_count, is_restart_due) = match self.fault {
+                Fault::None => (0, false),
+                Fault::Outage {
+                    node_count,
+                    fill_percentage,
+                } => {
+                    let is_due = usage.live_bytes * 100 >= usage.capacity_bytes * fill_percentage
+                        && !replace(&mut has_outage_started, true);
+                    (
+                        node_count * usize::from(is_due),
+                        idle_duration > CLOSE_TIMEOUT,
+                    )
+                }
+                Fault::Loss => (usize::from(step == 0), false),
+                Fault::Restarts => (2 * usize::from(step % 80 == 0), step % 80 == 10),
+            };
+            if is_restart_due || tasks.is_empty() {
+                (down_nodes.drain(..)).for_each(|node| cluster.start_node(node));
+            }
+            if tasks.is_empty() {
+                break;
+            }
+            for node in rand::seq::index::sample(&mut generator, 12, stopped_count) {
+                cluster.kill_process(node);
+                down_nodes.push(node);
+            }
+            cluster.run_for(STEP);
+            idle_duration += STEP;
+            if replace(&mut known_count, accepted_count.load(Relaxed)) != known_count {
+                idle_duration = Duration::ZERO;
+            }
+            let max_idle_duration = match self.fault {
+                Fault::None | Fault::Restarts => WRITE_TIMEOUT,
+                Fault::Outage { .. } | Fault::Loss => CLOSE_TIMEOUT + WRITE_TIMEOUT,
+            };
+            let finished_tasks = Vec::from_iter(tasks.extract_if(.., |task| task.is_finished()));
+            let are_files_closed =
+                (finished_tasks.into_iter()).all(|task| cluster.wait_for_task("the writer", task));
+            assert!(
+                are_files_closed && idle_duration < max_idle_duration,
+                "are_files_closed={are_files_closed}, {self:?}, {:?}",
+                wait_for_status(&mut cluster, |_| true).usage
+            );
+        }
+        let report = cluster.run_on_admin(Auditor::check_filesystem);
+        assert_eq!(report.errors, [""; 0]);
+    }
+}
+
+/// K413
+#[test]
+fn accepted_writes_commit_with_as_many_shards_as_drives() {
+    let fill = Fill {
+        zone_size_bytes: 256 << 10,
+        max_pause_ms: 0,
+        ..Fill::new(1, 12, Fault::None)
+    };
+    fill.check_waits();
+}
+
+/// K415
+#[test]
+fn accepted_writes_commit_while_two_nodes_are_down() {
+    let fault = Fault::Outage {
+        node_count: 2,
+        fill_percentage: 40,
+    };
+    Fill::new(1, 4, fault).check_waits();
+}
+
+#[test]
+fn writes_wait_for_an_absent_node_only_until_it_is_lost() {
+    Fill::new(1, 4, Fault::Loss).check_waits();
+}
+
+/// K572
+#[test]
+fn accepted_writes_commit_while_nodes_restart() {
+    Fill::new(1, 8, Fault::Restarts).check_waits();
+}
+
+/// The other ten nodes have five sixths of the capacity (K415).
+#[test]
+#[should_panic(expected = "the reserved bytes wait")]
+fn reservation_of_all_available_bytes_commits_while_two_nodes_are_down() {
+    const RECORD: &[u8] = &[1; 64 << 10];
+    let mut cluster = Fill::new(1, 1, Fault::None).start_cluster();
+    let status = wait_for_status(&mut cluster, |status| {
+        status.usage.writable_segment_count > 0
+    });
+    let length_bytes = status.usage.available_bytes() / 10 * 9;
+    let file = cluster.run_on_client(0, async move |client| {
+        let file = create_file(&client, InodeId::ROOT, "reserved").await;
+        (file.change_range(0, length_bytes, false, false).await).unwrap();
+        file
+    });
+    (10..12).for_each(|node| cluster.kill_process(node));
+    let result = cluster.run_on_client(0, async move |_| {
+        let write_records = async {
+            for index in 0..length_bytes / RECORD.len() as u64 {
+                let position = WritePosition::At(index * RECORD.len() as u64);
+                file.write(position, RECORD).await?;
+            }
+            file.close().await
+        };
+        timeout(CLOSE_TIMEOUT, write_records).await
+    });
+    result.expect("the reserved bytes wait").unwrap();
+}

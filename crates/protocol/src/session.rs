@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::credit::{CreditReport, CreditUpdate};
+use crate::credit::{Account, Balance, CreditReport, CreditUpdate};
 use crate::file::FileLock;
 use crate::lease::CacheKey;
 use crate::range_lease::{EventBatch, MessageBatch};
@@ -121,6 +121,10 @@ pub struct OpenSession {
     pub shard: ShardId,
     /// Random, and equal for all sessions of one mount.
     pub mount_id: u64,
+    /// The credit of the writes that outlived an expired session, whose space the shard may have granted
+    /// again. It needs protocol version 10.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expired_balances: Option<Vec<(Account, Balance)>>,
 }
 
 /// Opens the first session of a mount's new worker, which gets the locks of its predecessors' sessions. Those

@@ -125,7 +125,17 @@ impl ShardLink {
     ) -> Result<ReplacedSessions> {
         let shard = self.shard;
         let Some(predecessors) = predecessors else {
-            let session = cluster.call_shard(&OpenSession { shard, mount_id }).await?;
+            self.credits.return_unspent_credit();
+            let expired_balances = Some(self.credits.list_balances()).filter(|balances| {
+                (balances.iter()).any(|(_, balance)| balance.get_outstanding_bytes() > 0)
+                    && has_version_10(&cluster.get_map())
+            });
+            let request = OpenSession {
+                shard,
+                mount_id,
+                expired_balances,
+            };
+            let session = cluster.call_shard(&request).await?;
             let locks = Vec::new();
             return Ok(ReplacedSessions { session, locks });
         };

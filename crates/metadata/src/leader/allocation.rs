@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::columns::ColumnService;
 use super::context::{BACKGROUND_DRIVE_TIMEOUT, LeaderContext};
+use super::credits::CreditService;
 use super::resume::SegmentResumer;
 use crate::state::Action;
 
@@ -31,6 +32,7 @@ pub(super) type AllocatorChange = Box<dyn FnOnce(&mut Allocator) + Send>;
 pub struct AllocationService {
     context: Arc<LeaderContext>,
     columns: Arc<ColumnService>,
+    credits: Arc<CreditService>,
     resumer: Arc<SegmentResumer>,
     /// Locked before the replicated state is read, and never together with the soft state.
     allocator: Mutex<Allocator>,
@@ -41,6 +43,7 @@ impl AllocationService {
     pub fn new(
         context: Arc<LeaderContext>,
         columns: Arc<ColumnService>,
+        credits: Arc<CreditService>,
         resumer: Arc<SegmentResumer>,
         allocator_changes: mpsc::UnboundedSender<AllocatorChange>,
     ) -> Self {
@@ -62,6 +65,7 @@ impl AllocationService {
             allocator_changes,
             context,
             columns,
+            credits,
             resumer,
         }
     }
@@ -152,6 +156,7 @@ impl AllocationService {
     }
 
     pub async fn grant_stripe(self: Arc<Self>, request: GrantStripe) -> Result<GrantedStripe> {
+        self.credits.check_backed_session(request.session).await?;
         let requester = shinglefs_rpc::get_requester();
         self.queue_request(request.session, move |allocator, reply| {
             allocator.request_stripe(request, requester, reply)

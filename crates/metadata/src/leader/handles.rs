@@ -135,6 +135,12 @@ impl HandleTable {
         })
     }
 
+    /// Returns the open inodes of the latest keep-alive of `session`.
+    pub fn list_reported_inodes(&self, session: SessionId) -> Vec<InodeId> {
+        let inodes = self.sessions.get(&session).map(|row| &row.listed_inodes);
+        Vec::from_iter(inodes.into_iter().flatten().copied())
+    }
+
     /// Whether each session that an earlier leader has served has reported to this one since.
     pub fn are_all_asserted(&self) -> bool {
         !self.sessions.values().any(|session| session.is_unasserted)

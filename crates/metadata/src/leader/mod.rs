@@ -140,6 +140,7 @@ impl ShardLeader {
         let allocation = Arc::new(AllocationService::new(
             context.clone(),
             columns.clone(),
+            credits.clone(),
             resumer,
             allocator_changes,
         ));

@@ -69,7 +69,12 @@ impl SessionService {
             })
             .await?
         {
-            Ok(Applied::SessionOpened(session)) => Ok(session),
+            Ok(Applied::SessionOpened(session)) => {
+                if let Some(balances) = request.expired_balances {
+                    self.credits.add_expired_credit(session, &balances);
+                }
+                Ok(session)
+            }
             response => unreachable!("opening a session yielded {response:?}"),
         }
     }

@@ -11,14 +11,21 @@ use super::rules::RulesVersion;
 use crate::transaction::Step;
 
 impl ShardState {
-    /// Returns the bytes of `range` that another extent also refers to. Replacing them frees nothing.
+    /// Returns the unreserved bytes of `range` that another extent also refers to. Replacing them frees nothing.
     pub fn count_shared_bytes(&self, inode: InodeId, range: Range<u64>) -> u64 {
         let shared_ranges = &self.segments.shared_ranges;
         if shared_ranges.is_empty() {
             return 0;
         }
-        (self.extents.list_extents(inode, range.clone()))
-            .filter_map(|extent| extent.clip_to_range(range.clone()))
+        let gaps = self
+            .extents
+            .overwrite_reservations()
+            .list_gaps(inode, range);
+        (gaps.into_iter())
+            .flat_map(|gap| {
+                (self.extents.list_extents(inode, gap.clone()))
+                    .filter_map(move |extent| extent.clip_to_range(gap.clone()))
+            })
             .map(|extent| shared_ranges.count_bytes(&extent, 2))
             .sum()
     }

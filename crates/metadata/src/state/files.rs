@@ -176,8 +176,9 @@ impl ShardState {
                 check_condition(!is_split, FileError::NoSpace)?;
                 if self.rules_version >= RulesVersion::V8 && !request.is_reserved {
                     let surrounding = request.offset.saturating_sub(1)..end + 1;
-                    let reserved_bytes =
-                        (self.extents.reservations()).count_bytes(request.inode, surrounding);
+                    let reserved_bytes = self
+                        .extents
+                        .count_reserved_bytes(request.inode, surrounding);
                     check_condition(
                         reserved_bytes < request.length_bytes + 2,
                         FileError::NoSpace,

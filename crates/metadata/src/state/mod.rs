@@ -61,7 +61,6 @@ pub use tables::lease_holders::HolderChanges;
 pub(crate) use tables::lease_holders::list_newer_ranges;
 pub use tables::locks::{HeldLock, is_conflicting};
 pub use tables::quota_table::QuotaTable;
-pub use tables::reservations::UnwrittenBytes;
 pub use tables::segments::ZoneTask;
 pub use tables::segments::exclusive_leases::{AcquiredSegment, ReleaseSegment};
 pub use tables::sessions::RequestResult;

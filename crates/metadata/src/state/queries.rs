@@ -103,7 +103,8 @@ impl ShardState {
             memory_bytes: self.estimate_memory_bytes(),
             empty_directory_count: self.directories.empty_directory_count(),
             session_count: self.sessions.count_sessions() as u64,
-            fallocated_bytes: self.extents.reservations().total_bytes(),
+            fallocated_bytes: self.extents.reservations().total_bytes()
+                + self.extents.overwrite_reservations().total_bytes(),
             trash: self.trash.get_report(),
             ..self.segments.get_report()
         }

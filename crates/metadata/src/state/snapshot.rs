@@ -110,6 +110,7 @@ enum Record {
     ExpiredHolder((HolderKey, ExpiredHolder)),
     Seals(Page<SealKey, ()>),
     SharedRange(SharedRow),
+    OverwriteReservation((InodeId, Range<u64>)),
 }
 
 /// One chunk of a snapshot, whose segments a recovery can correct without the whole state.
@@ -195,6 +196,7 @@ impl ShardState {
             segment_index,
             discarded_ranges,
             reservations,
+            overwrite_reservations,
         } = self.extents.into_rows();
         let (segments, zone_tasks, shared_ranges) = self.segments.into_rows();
         let SessionRows {
@@ -251,6 +253,7 @@ impl ShardState {
             .chain(explicit_times.into_rows().map(Record::ExplicitTime))
             .chain(changes.into_iter().map(Record::RecentChange))
             .chain(reservations.into_rows().map(Record::Reservation))
+            .chain((overwrite_reservations.into_rows()).map(Record::OverwriteReservation))
             .chain(
                 quota_table
                     .allotments()
@@ -364,6 +367,9 @@ impl ShardState {
             Record::ExplicitTime((id, time)) => self.legacy_history.restore_explicit_time(id, time),
             Record::RecentChange((key, change)) => self.legacy_history.restore_change(key, change),
             Record::Reservation((id, range)) => self.extents.restore_reservation(id, range),
+            Record::OverwriteReservation((id, range)) => {
+                self.extents.restore_overwrite_reservation(id, range)
+            }
             Record::LeaseHolder(key) => self.lease_holders.restore_holder(key),
             Record::ExpiredHolder((key, row)) => {
                 self.lease_holders.restore_expired_holder(key, row)

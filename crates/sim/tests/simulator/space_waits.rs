@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shinglefs_client::{Client, WritePosition};
-use shinglefs_protocol::{Error, FileError, InodeId};
+use shinglefs_client::{Client, File, WritePosition};
+use shinglefs_protocol::session::SESSION_TIMEOUT;
+use shinglefs_protocol::{Error, FileError, InodeId, Result};
 use shinglefs_sim::audit::Auditor;
-use shinglefs_sim::files::{create_directory_on, create_path};
+use shinglefs_sim::files::{create_directory_on, create_path, remove_path};
 use shinglefs_sim::{Cluster, ClusterOptions};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::{get_log_level, get_seed, wait_for_status};
@@ -21,6 +23,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest time without an accepted write, while no node is absent.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const STEP: Duration = Duration::from_millis(100);
+const RECORD: &[u8] = &[1; 64 << 10];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -204,7 +207,6 @@ fn accepted_writes_commit_while_nodes_restart() {
 #[test]
 #[should_panic(expected = "the reserved bytes wait")]
 fn reservation_of_all_available_bytes_commits_while_two_nodes_are_down() {
-    const RECORD: &[u8] = &[1; 64 << 10];
     let mut cluster = Fill::new(1, 1, Fault::None).start_cluster();
     let status = wait_for_status(&mut cluster, |status| {
         status.usage.writable_segment_count > 0
@@ -218,13 +220,78 @@ fn reservation_of_all_available_bytes_commits_while_two_nodes_are_down() {
     (10..12).for_each(|node| cluster.kill_process(node));
     let result = cluster.run_on_client(0, async move |_| {
         let write_records = async {
-            for index in 0..length_bytes / RECORD.len() as u64 {
-                let position = WritePosition::At(index * RECORD.len() as u64);
-                file.write(position, RECORD).await?;
-            }
+            write_range(&file, length_bytes).await?;
             file.close().await
         };
         timeout(CLOSE_TIMEOUT, write_records).await
     });
     result.expect("the reserved bytes wait").unwrap();
+}
+
+const EXPIRED_MOUNT_HOST: usize = 12;
+
+async fn write_range(file: &File, length_bytes: u64) -> Result<()> {
+    for index in 0..length_bytes / RECORD.len() as u64 {
+        let position = WritePosition::At(index * RECORD.len() as u64);
+        file.write(position, RECORD).await?;
+    }
+    Ok(())
+}
+
+/// Mount 0 accepts a quarter of the space and pauses, until mount 1 has reserved all that it can. Returns the
+/// pending `close` of mount 0, and the file of mount 1 with its reserved bytes.
+fn reserve_beside_expired_mount(
+    cluster: &mut Cluster,
+    is_range_reserved: bool,
+) -> (JoinHandle<Result<()>>, (File, u64)) {
+    let status = wait_for_status(cluster, |status| status.usage.writable_segment_count > 0);
+    let length_bytes = status.usage.available_bytes() / 4;
+    let file = cluster.run_on_client(0, async move |client| {
+        let file = create_file(&client, InodeId::ROOT, "buffered").await;
+        if is_range_reserved {
+            (file.change_range(0, length_bytes, false, false).await).unwrap();
+        }
+        write_range(&file, length_bytes).await.unwrap();
+        file
+    });
+    cluster.set_paused(EXPIRED_MOUNT_HOST, true);
+    cluster.run_for(SESSION_TIMEOUT + 50 * STEP);
+    let reservation = cluster.run_on_client(1, async |client| {
+        let (file, mut end) = (create_file(&client, InodeId::ROOT, "reserved").await, 0);
+        while (file
+            .change_range(end, RECORD.len() as u64, false, false)
+            .await)
+            .is_ok()
+        {
+            end += RECORD.len() as u64;
+        }
+        (file, end)
+    });
+    cluster.set_paused(EXPIRED_MOUNT_HOST, false);
+    let task = cluster.spawn_on_client(0, async move |_| file.close().await);
+    cluster.run_for(CLOSE_TIMEOUT / 3);
+    (task, reservation)
+}
+
+/// K901
+#[test]
+fn writes_of_an_expired_session_take_only_unreserved_space() {
+    for (seed, shard_count, is_range_reserved) in [(1, 1, false), (2, 3, false), (3, 1, true)] {
+        let mut cluster = Fill::new(seed, shard_count, Fault::None).start_cluster();
+        let (task, (file, length_bytes)) =
+            reserve_beside_expired_mount(&mut cluster, is_range_reserved);
+        assert!(!is_range_reserved || task.is_finished(), "seed {seed}");
+        cluster.run_on_client(1, async move |client| {
+            let write_records = async {
+                write_range(&file, length_bytes).await?;
+                file.close().await
+            };
+            let result = timeout(CLOSE_TIMEOUT, write_records).await;
+            result.expect("the reserved bytes wait").unwrap();
+            drop(file);
+            let path = create_path(InodeId::ROOT, "reserved");
+            remove_path(&client, &path, false).await.unwrap();
+        });
+        cluster.wait_for_task("the close", task).unwrap();
+    }
 }

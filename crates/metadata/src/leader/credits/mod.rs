@@ -4,6 +4,7 @@
 
 pub(super) mod allotment;
 mod clones;
+mod expired;
 mod requirement;
 mod restores;
 mod space_share;
@@ -105,6 +106,7 @@ impl CreditService {
                 space = SpaceShare {
                     available_bytes: Some(0),
                     has_promises: space.has_promises,
+                    surplus_bytes: space.surplus_bytes.max(space.exclusive_bytes),
                     ..SpaceShare::default()
                 };
             }
@@ -142,6 +144,7 @@ impl CreditService {
             .get_full_timeout()
             .max(REPORT_DELAY);
         let session = request.session;
+        let backing = self.renew_expired_credit(session);
         let may_have_old_mounts =
             self.context.cluster.get_map().active_protocol_version < PROTOCOL_VERSION_10;
         self.access_credits(|table, state| {
@@ -149,6 +152,13 @@ impl CreditService {
             let mut append_claims = self.append_claims.lock();
             let preceding_bytes = append_claims.count_preceding_bytes(&request);
             let mut requirement = compute_requirement(state, &request, preceding_bytes)?;
+            // Its bytes would wait behind those of the expired session.
+            if requirement.space_bytes > 0 && backing != Ok(true) {
+                return match backing {
+                    Err(error) if request.wait_duration >= space_timeout => Err(error.into()),
+                    _ => Ok(Admission::Pending),
+                };
+            }
             let account = requirement.account;
             requirement.is_overwrite_uncharged =
                 may_have_old_mounts && account != Account::default();

@@ -10,7 +10,7 @@ use shinglefs_protocol::{FileError, InodeId, Result, SessionId};
 use tokio::time::Instant;
 
 use super::table::{ExtentGrowth, Requirement};
-use crate::state::{ShardState, UnwrittenBytes};
+use crate::state::ShardState;
 
 /// A shorter write that splits a reserved range may not use the memory that is kept for such ranges.
 const MIN_DENSE_BYTES: u64 = 64 << 10;
@@ -61,21 +61,16 @@ pub fn compute_requirement(
         return Err(FileError::FileTooLarge.into());
     }
     let range = start + preceding_bytes..start + preceding_bytes + length_bytes;
-    let UnwrittenBytes {
-        reserved_bytes,
-        hole_bytes,
-    } = state.extents.count_unwritten_bytes(inode, range.clone());
-    let reservations = state.extents.reservations();
-    let is_split = || {
-        (request.offset)
-            .is_some_and(|end| end > 0 && reservations.count_bytes(inode, end - 1..end) > 0)
-    };
+    let hole_bytes = state.extents.count_hole_bytes(inode, range.clone());
+    let count_reserved_bytes = |range| state.extents.count_reserved_bytes(inode, range);
+    let is_split =
+        || (request.offset).is_some_and(|end| end > 0 && count_reserved_bytes(end - 1..end) > 0);
     Ok(Requirement {
         account,
         quota: Amount::for_bytes(hole_bytes),
         space_bytes: match request.is_reservation {
             true => hole_bytes + state.count_shared_bytes(inode, range),
-            false => length_bytes - reserved_bytes,
+            false => length_bytes - count_reserved_bytes(range),
         },
         is_reservation: request.is_reservation,
         is_overwrite_uncharged: false,

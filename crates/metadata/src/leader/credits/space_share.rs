@@ -41,6 +41,9 @@ pub struct SpaceShare {
     pub is_contended: bool,
     /// Whether any shard has a reservation, or another has outstanding credit.
     pub has_promises: bool,
+    /// Half of what the writable segments hold beyond all promises, also if no byte is available. The other
+    /// half is for padding and for the other shards.
+    pub surplus_bytes: u64,
     /// Whether a shard has not reported since the cluster started, so that its bytes count as available.
     pub has_unknown_shard: bool,
     /// The file bytes of one segment.
@@ -121,6 +124,7 @@ impl SpaceShare {
             .shards
             .iter()
             .filter_map(|report| report.credit_ticket);
+        let promised_bytes = current.fallocated_bytes + sum_others(ShardReport::get_promised_bytes);
         let remote_waiting_bytes = sum_others(|report| report.awaited_credit_bytes);
         Self {
             available_bytes: (usage.capacity_bytes > 0)
@@ -134,8 +138,8 @@ impl SpaceShare {
             next_ticket: tickets.max().map_or(0, |ticket| ticket + 1),
             is_contended: remote_waiting_bytes > 0 && exclusive_bytes < segment_bytes,
             published_waiting_bytes: published.map_or(0, |report| report.awaited_credit_bytes),
-            has_promises: current.fallocated_bytes > 0
-                || sum_others(ShardReport::get_promised_bytes) > 0,
+            has_promises: promised_bytes > 0,
+            surplus_bytes: (writable_count * segment_bytes).saturating_sub(promised_bytes) / 2,
             has_unknown_shard,
             segment_bytes,
         }

@@ -30,6 +30,7 @@ pub enum WaiterId {
     /// By session, file and offset.
     Write(SessionId, InodeId, Option<u64>),
     Creation(u64),
+    ExpiredCredit(SessionId),
 }
 
 /// How a request adds to the shard's memory.
@@ -113,6 +114,16 @@ struct SessionCredit {
     version: AccountVersion,
 }
 
+impl SessionCredit {
+    fn sum_outstanding_bytes(&self) -> u64 {
+        (self
+            .balances
+            .values()
+            .map(|balance| balance.get_outstanding_bytes()))
+        .sum()
+    }
+}
+
 /// The changes that [`CreditTable::plan_allotments`] proposes.
 #[derive(Default)]
 pub struct AllotmentPlan {
@@ -132,6 +143,8 @@ pub struct CreditTable {
     outstanding_space_bytes: u64,
     /// The part of that which restores hold.
     restored_bytes: u64,
+    /// The sessions whose credit is that of an expired one and has no space yet, with the time of their start.
+    unbacked_sessions: BTreeMap<SessionId, Instant>,
     waiters: BTreeMap<WaiterId, Waiter>,
     waiting: Totals,
     waiting_space_bytes: u64,
@@ -218,7 +231,62 @@ impl CreditTable {
     }
 
     fn count_outstanding_space(&self) -> u64 {
-        self.outstanding_space_bytes + self.inherited_space_bytes
+        let unbacked_bytes: u64 = (self.unbacked_sessions.keys())
+            .map(|session| self.sessions[session].sum_outstanding_bytes())
+            .sum();
+        self.outstanding_space_bytes + self.inherited_space_bytes - unbacked_bytes
+    }
+
+    /// `balances` count as outstanding space only after [`Self::renew_expired_credit`].
+    pub fn add_expired_credit(
+        &mut self,
+        session: SessionId,
+        balances: &[(Account, Balance)],
+        now: Instant,
+    ) {
+        self.register_session(session);
+        self.merge_balances(session, balances);
+        self.unbacked_sessions.insert(session, now);
+    }
+
+    pub fn has_expired_credit(&self, session: SessionId) -> bool {
+        self.unbacked_sessions.contains_key(&session)
+    }
+
+    /// Does for the credit of `session` what [`Self::grant_credit`] does for one write, but also grants bytes
+    /// that can take no promised ones. Up to `reserved_bytes` of it may have their space already.
+    pub fn renew_expired_credit(
+        &mut self,
+        session: SessionId,
+        reserved_bytes: u64,
+        now: Instant,
+    ) -> Result<bool, FileError> {
+        let Some(&start_time) = self.unbacked_sessions.get(&session) else {
+            return Ok(true);
+        };
+        let (id, wait_duration) = (WaiterId::ExpiredCredit(session), now - start_time);
+        let ticket = self.remove_waiter(id);
+        let space_bytes =
+            (self.sessions[&session].sum_outstanding_bytes()).saturating_sub(reserved_bytes);
+        let outstanding_bytes = self.count_outstanding_space();
+        if !self.space.has_promises && outstanding_bytes == 0
+            || outstanding_bytes + space_bytes <= self.space.surplus_bytes
+            || (self.space).can_grant(space_bytes, false, outstanding_bytes, wait_duration)
+        {
+            self.unbacked_sessions.remove(&session);
+            return Ok(true);
+        }
+        if self.space.is_exceeded(space_bytes, false) {
+            self.space_refusal_time = Some(now);
+            return Err(FileError::NoSpace);
+        }
+        let requirement = Requirement {
+            space_bytes,
+            wait_duration,
+            ..Requirement::default()
+        };
+        self.insert_waiter(id, requirement, ticket, now);
+        Ok(false)
     }
 
     fn get_share(&self, key: QuotaKey) -> QuotaShare {
@@ -328,6 +396,9 @@ impl CreditTable {
 
     /// Grants credit ahead of its use, until that and `held_bytes` are one mount's share of what remains.
     pub fn grant_spare_credit(&mut self, session: SessionId, account: Account, held_bytes: u64) {
+        if self.has_expired_credit(session) {
+            return;
+        }
         let mount_count = self.sessions.len().max(1) as u64;
         let mut target_bytes = MAX_CREDIT_BYTES.min(self.space.exclusive_bytes / mount_count);
         if self.space.has_unknown_shard {
@@ -539,6 +610,7 @@ impl CreditTable {
                 self.set_balance(session, account, Balance::default());
             }
             self.sessions.remove(&session);
+            self.unbacked_sessions.remove(&session);
         }
     }
 

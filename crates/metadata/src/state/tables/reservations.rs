@@ -1,7 +1,7 @@
 //! The ranges that `fallocate` has reserved, and that no write has filled yet.
 //!
-//! Invariants: no extent overlaps a reserved range. An inode's `allocated_bytes` includes its reserved
-//! bytes, so they count toward its quotas.
+//! Invariants: no extent overlaps a reserved hole. An inode's `allocated_bytes` includes those holes, so
+//! they count toward its quotas. Extents cover each reserved overwrite, which takes space but no quota.
 
 use std::ops::Range;
 
@@ -40,6 +40,11 @@ impl Reservations {
         let gaps = self.ranges.list_gaps(inode, range.clone());
         let gap_bytes: u64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
         range.end - range.start - gap_bytes
+    }
+
+    /// Returns the parts of `range` that are not reserved.
+    pub fn list_gaps(&self, inode: InodeId, range: Range<u64>) -> Vec<Range<u64>> {
+        self.ranges.list_gaps(inode, range)
     }
 
     /// Returns the bytes that were not reserved before.
@@ -81,11 +86,4 @@ impl Reservations {
     pub fn into_rows(self) -> impl Iterator<Item = (InodeId, Range<u64>)> {
         self.ranges.into_ranges()
     }
-}
-
-/// The bytes of a range that are not written.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct UnwrittenBytes {
-    pub reserved_bytes: u64,
-    pub hole_bytes: u64,
 }

@@ -1,6 +1,7 @@
 //! Random clones, changes, relocations and restores, against a model of every byte.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -21,6 +22,8 @@ struct Model {
     values: BTreeMap<Address, u64>,
     /// The values of each file's bytes, by offset.
     files: BTreeMap<InodeId, BTreeMap<u64, u64>>,
+    /// The file and offset of each byte that `fallocate` has reserved.
+    reserved_offsets: BTreeSet<(InodeId, u64)>,
     lease: SegmentLease,
     block_count: u32,
 }
@@ -57,6 +60,7 @@ impl Model {
         for (offset, address) in list_addresses(extent) {
             let value = self.generator.random();
             self.values.insert(address, value);
+            self.reserved_offsets.remove(&(inode, offset));
             self.files.get_mut(&inode).unwrap().insert(offset, value);
         }
     }
@@ -89,12 +93,51 @@ impl Model {
         self.lease = lease;
     }
 
+    /// Reserves the holes of `range`, and the bytes whose address another extent has too.
+    fn reserve_range(&mut self, inode: InodeId, range: Range<u64>) {
+        let extents = &self.shard.state.extents;
+        let mut reference_counts = BTreeMap::<Address, u32>::new();
+        // Discarded extents keep their references.
+        for ((_, offset), row) in
+            (extents.clone().into_rows().extents).iter_from(Default::default())
+        {
+            for (_, address) in list_addresses(row.to_extent(offset)) {
+                *reference_counts.entry(address).or_default() += 1;
+            }
+        }
+        let addresses = BTreeMap::from_iter(
+            (extents.list_extents(inode, range.clone())).flat_map(list_addresses),
+        );
+        let offsets = range.clone().filter(|offset| {
+            (addresses.get(offset)).is_none_or(|address| reference_counts[address] > 1)
+        });
+        (self.reserved_offsets).extend(offsets.map(|offset| (inode, offset)));
+        let state = &self.shard.state;
+        let expected_bytes = state.get_report().fallocated_bytes
+            + state.extents.count_hole_bytes(inode, range.clone())
+            + state.count_shared_bytes(inode, range.clone());
+        assert_eq!(self.reserved_offsets.len() as u64, expected_bytes);
+        let request = ChangeRange {
+            inode,
+            offset: range.start,
+            length_bytes: range.end - range.start,
+            is_hole_punched: false,
+            is_size_extended: false,
+            is_privilege_cleared: false,
+            is_reserved: true,
+        };
+        (self
+            .shard
+            .mutate::<Attributes>(Change::ChangeRange(request)))
+        .unwrap();
+    }
+
     fn apply_random_change(&mut self, step: usize) {
         let (inode, source) = (self.choose_file(), self.choose_file());
         let [offset, source_offset] = [(); 2].map(|()| self.generator.random_range(0..FILE_BYTES));
         let length_bytes = self.generator.random_range(1..=FILE_BYTES - offset);
         let range = offset..offset + length_bytes;
-        match self.generator.random_range(0..12) {
+        match self.generator.random_range(0..13) {
             0 if self.files.len() < 6 => {
                 let request = describe_clone(&self.shard, source, &step.to_string());
                 let name = request.name.clone();
@@ -122,7 +165,9 @@ impl Model {
                     .mutate::<Attributes>(Change::ChangeRange(request)))
                 .unwrap();
                 (self.files.get_mut(&inode).unwrap()).retain(|key, _| !range.contains(key));
+                (self.reserved_offsets).retain(|key| key.0 != inode || !range.contains(&key.1));
             }
+            12 => self.reserve_range(inode, range),
             5..=7 => {
                 let request = CloneRange {
                     source,
@@ -142,6 +187,7 @@ impl Model {
                         let file = self.files.get_mut(&inode).unwrap();
                         for (key, value) in bytes {
                             assert_eq!(file.insert(key - source_offset + offset, value), None);
+                            (self.reserved_offsets).remove(&(inode, key - source_offset + offset));
                         }
                     }
                     Err(error) => {
@@ -171,8 +217,13 @@ impl Model {
             let actual = addresses.map(|(offset, address)| (offset, self.values[&address]));
             assert_eq!(BTreeMap::from_iter(actual), *expected);
             let attributes = state.inodes.get_attributes(inode).unwrap();
-            assert_eq!(attributes.allocated_bytes, expected.len() as u64);
+            let reserved_holes = (self.reserved_offsets.range((inode, 0)..(inode, u64::MAX)))
+                .filter(|(_, offset)| !expected.contains_key(offset));
+            let expected_bytes = expected.len() + reserved_holes.count();
+            assert_eq!(attributes.allocated_bytes, expected_bytes as u64);
         }
+        let fallocated_bytes = state.get_report().fallocated_bytes;
+        assert_eq!(fallocated_bytes, self.reserved_offsets.len() as u64);
         let rows = state.extents.clone().into_rows();
         let extents = rows.extents.iter_from(Default::default());
         let addresses =
@@ -191,8 +242,10 @@ fn segments_count_each_shared_byte_once() {
     for seed in 0..30 {
         println!("seed {seed}");
         let mut shard = TestShard::new(ShardId::ROOT);
+        shard.rules_version = RulesVersion::V8;
         shard.max_removed_extent_count = (seed % 2 == 0).then_some(4);
         let mut model = Model {
+            reserved_offsets: BTreeSet::new(),
             lease: shard.create_segment(),
             files: [(shard.create_file("source"), BTreeMap::new())].into(),
             shard,
@@ -212,6 +265,7 @@ fn segments_count_each_shared_byte_once() {
         }
         shard.max_removed_extent_count = None;
         shard.delete_orphans();
+        assert_eq!(shard.state.get_report().fallocated_bytes, 0);
         let segments = shard
             .state
             .segments

@@ -155,6 +155,7 @@ impl ExtentEditor<'_> {
 
     /// Turns `range` into a hole.
     pub fn unmap_range(&mut self, inode: InodeId, range: Range<u64>) {
+        (self.table.overwrite_reservations).remove_range(inode, range.clone());
         let extents = self.table.list_stored_extents(inode, range.clone());
         let count = extents.take(self.removal_budget.saturating_add(1)).count();
         if count > *self.removal_budget {
@@ -224,7 +225,7 @@ impl ExtentEditor<'_> {
             if self.segments.shared_ranges.count_bytes(&original, 0) > 0 {
                 self.segments.shared_ranges.start_counts(&copy, 0);
             }
-            self.map_extent_with_origin(inode, copy, origin);
+            self.replace_extents(inode, copy, origin);
             remapped_bytes += u64::from(copy.length_bytes);
         }
         remapped_bytes
@@ -243,14 +244,16 @@ impl ExtentEditor<'_> {
     }
 
     /// Does the same for bytes whose `origin` is known.
-    pub fn map_extent_with_origin(
-        &mut self,
-        inode: InodeId,
-        mut extent: Extent,
-        mut origin: ExtentOrigin,
-    ) {
+    pub fn map_extent_with_origin(&mut self, inode: InodeId, extent: Extent, origin: ExtentOrigin) {
         let range = extent.file_offset..extent.end_offset();
         self.release_reservation(inode, range.clone());
+        (self.table.overwrite_reservations).remove_range(inode, range);
+        self.replace_extents(inode, extent, origin);
+    }
+
+    /// It uses up no reservation, because a relocation is no write.
+    fn replace_extents(&mut self, inode: InodeId, mut extent: Extent, mut origin: ExtentOrigin) {
+        let range = extent.file_offset..extent.end_offset();
         let mut totals = self.clip_extents(inode, range.clone());
         self.table.discarded_ranges.remove_range(inode, range);
         if let Some(previous) = self.table.find_previous_extent(inode, extent.file_offset)
@@ -275,14 +278,23 @@ impl ExtentEditor<'_> {
         self.update_totals(inode, totals);
     }
 
-    /// Reserves the holes in `range` of a validated `inode`.
+    /// Reserves the holes and the shared bytes in `range` of a validated `inode`.
     pub fn reserve_range(&mut self, inode: InodeId, range: Range<u64>) {
-        let (mut holes, mut start) = (Vec::new(), range.start);
+        let (mut holes, mut shared_parts, mut start) = (Vec::new(), Vec::new(), range.start);
         for extent in self.table.list_extents(inode, range.clone()) {
+            if self.rules_version >= RulesVersion::V8
+                && let Some(part) = extent.clip_to_range(range.clone())
+            {
+                shared_parts.extend(self.segments.shared_ranges.list_shared_parts(part));
+            }
             holes.extend((start < extent.file_offset).then_some(start..extent.file_offset));
             start = extent.end_offset();
         }
         holes.extend((start < range.end).then_some(start..range.end));
+        for part in shared_parts {
+            (self.table.overwrite_reservations)
+                .insert_range(inode, part.file_offset..part.end_offset());
+        }
         let added_bytes: u64 = (holes.into_iter())
             .map(|hole| self.table.reservations.insert_range(inode, hole))
             .sum();

@@ -18,7 +18,7 @@ use super::inode::MANY_EXTENTS_COUNT;
 use super::inode_ranges::InodeRanges;
 use super::packed_items::PackedItems;
 use super::paged_map::{Page, PagedMap};
-use super::reservations::{Reservations, UnwrittenBytes};
+use super::reservations::Reservations;
 use super::row_sizes::{EXTENT_ROW_BYTES, SEGMENT_INDEX_ROW_BYTES};
 
 /// The pending change of a file's `allocated_bytes` and `extent_count`.
@@ -35,6 +35,8 @@ pub struct ExtentTable {
     /// The ranges whose extents are dead, but too many for one command to remove.
     discarded_ranges: InodeRanges,
     reservations: Reservations,
+    /// The ranges that a clone shared at their `fallocate`. Replacing them frees nothing.
+    overwrite_reservations: Reservations,
     /// Derived: the keys of `extents` by segment.
     segment_index: SegmentExtentSet,
     /// Derived: the files with many extents.
@@ -50,11 +52,14 @@ pub struct ExtentRows {
     pub segment_index: SegmentExtentSet,
     pub discarded_ranges: InodeRanges,
     pub reservations: Reservations,
+    pub overwrite_reservations: Reservations,
 }
 
 impl ExtentTable {
     pub fn estimate_memory_bytes(&self) -> u64 {
-        (self.extents.len() + self.reservations.count_rows()) as u64 * EXTENT_ROW_BYTES
+        let reservation_count =
+            self.reservations.count_rows() + self.overwrite_reservations.count_rows();
+        (self.extents.len() + reservation_count) as u64 * EXTENT_ROW_BYTES
             + self.segment_index.len() as u64 * SEGMENT_INDEX_ROW_BYTES
     }
 
@@ -65,6 +70,16 @@ impl ExtentTable {
 
     pub fn reservations(&self) -> &Reservations {
         &self.reservations
+    }
+
+    pub fn overwrite_reservations(&self) -> &Reservations {
+        &self.overwrite_reservations
+    }
+
+    /// Returns the bytes of `range` whose next write has its space, in holes and in extents.
+    pub fn count_reserved_bytes(&self, inode: InodeId, range: Range<u64>) -> u64 {
+        self.reservations.count_bytes(inode, range.clone())
+            + self.overwrite_reservations.count_bytes(inode, range)
     }
 
     pub fn many_extent_inodes(&self) -> &OrdSet<InodeId> {
@@ -150,14 +165,10 @@ impl ExtentTable {
             })
     }
 
-    pub fn count_unwritten_bytes(&self, inode: InodeId, range: Range<u64>) -> UnwrittenBytes {
+    /// Returns the bytes of `range` that are neither written nor reserved.
+    pub fn count_hole_bytes(&self, inode: InodeId, range: Range<u64>) -> u64 {
         let extents = self.list_extents(inode, range.clone());
-        let unmapped_bytes = count_unmapped_bytes(extents, range.clone());
-        let reserved_bytes = self.reservations.count_bytes(inode, range);
-        UnwrittenBytes {
-            reserved_bytes,
-            hole_bytes: unmapped_bytes - reserved_bytes,
-        }
+        count_unmapped_bytes(extents, range.clone()) - self.reservations.count_bytes(inode, range)
     }
 
     pub fn is_overwrite(&self, update: &FileUpdate) -> bool {
@@ -176,6 +187,7 @@ impl ExtentTable {
             segment_index: self.segment_index,
             discarded_ranges: self.discarded_ranges,
             reservations: self.reservations,
+            overwrite_reservations: self.overwrite_reservations,
         }
     }
 
@@ -194,6 +206,10 @@ impl ExtentTable {
 
     pub fn restore_reservation(&mut self, inode: InodeId, range: Range<u64>) {
         self.reservations.restore_row(inode, range);
+    }
+
+    pub fn restore_overwrite_reservation(&mut self, inode: InodeId, range: Range<u64>) {
+        self.overwrite_reservations.restore_row(inode, range);
     }
 
     pub fn restore_extent_count(&mut self, inode: InodeId, extent_count: u32) {

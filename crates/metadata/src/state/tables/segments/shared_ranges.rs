@@ -68,6 +68,14 @@ impl SharedRanges {
             .sum()
     }
 
+    /// Returns the parts of `extent` that another extent also refers to.
+    pub fn list_shared_parts(&self, extent: Extent) -> impl Iterator<Item = Extent> {
+        (self.segments.get(&extent.stripe.segment).into_iter())
+            .flat_map(move |counts| list_parts(counts, extent.get_addresses()))
+            .filter(|(_, count)| *count >= Some(2))
+            .filter_map(move |(addresses, _)| extent.clip_to_addresses(addresses))
+    }
+
     /// Returns the parts of `extent` with their earlier counts.
     fn change_counts(
         &mut self,

@@ -54,6 +54,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Space beside slow and flapping nodes](stranded-zones.md)
 - [Continuing a segment after a restart](resumed-segments.md)
 - [Space and quota credit](credits.md)
+- [Credit that the present drives can place](backed-credit.md)
 - [What ENOSPC means](enospc.md)
 - [Quotas](quotas.md)
 - [Deleting without stopping a shard](deletion.md)

@@ -33,7 +33,7 @@ Five of about 370 simulator seeds on adb774ff ended with `the cluster is full`, 
 
 - `status` called any cluster full below 1 MiB, which is 7% of those. The limit is now at most 1% of the capacity.
 - A zone of seven rows loses half a row on average: 6.5 kB for each segment of 86 kB in seed 10100096. The reserve was then 11 to 17%, and the clusters were truly full, while the ballast shrank only above 90%.
-  It now also shrinks while a reserve of 7 to 20% leaves under 3% available. A stalled cleaner does not raise the reserve, so it still fails a seed.
-- In seed 10100306, the writes in flight at the end of the load then added 3.6%. So the audit accepts that one message above 85% of live data. Waiting or refused writes still fail it.
+  It now also shrinks while a reserve of 7 to 20% leaves under 3% available. A stalled cleaner does not raise the reserve, so it still fails a seed. So does a reserve above 20%: one row of seven and the reserved zones explain about 17%.
+- In seed 10100306, the writes in flight at the end of the load then added 3.6%. For a time the audit accepted that message above 85% of live data, which is the operating point. Now the ballast shrinks by its own rule after those writes, and the audit has no exception.
 
 A segment above the full width counts as zero overhead, although its overhead is negative.

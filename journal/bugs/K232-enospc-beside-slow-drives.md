@@ -30,6 +30,10 @@ Excluding those drives from the cleaner's destinations was rejected: at 6+2, the
 The wait is long. Two runs completed two and five overwrites in the 150 s of the fault, and the first logged 78 appends that timed out. The slow drives limit the rate in any design, but each timeout also wastes a destination.
 The next thing to try is one stripe in flight per slow drive for all copies together, so that no append queues for 15 s.
 
+With [backed credit](../backed-credit.md), one run completed 21 overwrites in the fault, but 20 of them within 17 s, between stalls of 52 and 72 s. That bounds the wait of accepted bytes, and leaves the cleaner as slow as before.
+
+No design avoids waits here. Each segment of ten nodes at 86% needs both slow drives, and a victim frees about a seventh of what its copy writes. The writers therefore get about 1/700 of the drives' normal rate.
+
 ## Tests
 
-The scenario `K232`, which also checks the status and the recovery, and `allocator::admission`.
+The scenario `K232`, which is marked for a stall of 30 s, and also checks the status and the recovery. Also `allocator::admission`.

@@ -53,7 +53,7 @@ A waiting writer makes its shard clean any amount of garbage at every fill level
 | Reserve one segment per shard, always | 12% of the simulator's smallest clusters, of which half is usable |
 | Copy an idle shard's last bytes to a 1+2 segment | Saves 0.7 segments per shard, which matters on no real cluster, and needs a rule against converting them back |
 
-Twelve shards on 31 segments thus still store little more than half of the capacity, and `df` says so beforehand.
+Twelve shards on 31 segments thus still stored little more than half of the capacity, and `df` said so beforehand. The third option [was built later](../backed-credit.md).
 
 ## Garbage that became a tail
 

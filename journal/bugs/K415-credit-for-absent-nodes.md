@@ -25,4 +25,4 @@ Bytes that were promised before the outage can exceed the other nodes.
 
 ## Tests
 
-In `simulator::space_waits`: `accepted_writes_commit_while_two_nodes_are_down`, `writes_wait_for_an_absent_node_only_until_it_is_lost`, and `reservation_of_all_available_bytes_commits_while_two_nodes_are_down`, which is expected to fail. Also `allocator::admission::accepted_write_gets_a_narrow_segment_after_a_bounded_wait`.
+In `simulator::space_waits`: `accepted_writes_commit_while_two_nodes_are_down`, `writes_wait_for_an_absent_node_only_until_it_is_lost`, and `reservation_of_most_available_bytes_commits_while_two_nodes_are_down`, which is expected to fail. Also `allocator::admission::accepted_write_gets_a_narrow_segment_after_a_bounded_wait`.

@@ -20,8 +20,14 @@ While such a report exists, a reservation above one segment waits, and spare cre
 
 If that shard stays down for 60 s, such a `fallocate` fails with `ENOSPC`.
 
-This is a partial fix. Writes, restores, `statfs` and the check of a drain still take the shard as empty. Stopping all writers was rejected, because one shard's outage would stop the cluster. A whole fix needs each shard's used bytes in the cluster map.
+## Writes
+
+That left writes, which still took the late shard's reserved space. Stopping all writers was rejected, because one shard's outage would stop the cluster.
+
+The map's group now records each shard's reserved bytes, and the substitute report has them. While one exists, credit is granted only for the writable segments beyond all reservations. Live bytes need no record, because their zones are not writable; `statfs` shows them as free until the shard reports.
+
+A record is a change of the map, so it follows only a rise by 1% of the capacity divided by the shard count, or a fall to half. It trails the `fallocate` by a report, so a power cut in that second loses it. It needs `upgrade finalize`.
 
 ## Tests
 
-`tests/regressions/run -m K723`.
+`tests/regressions/run -m K723` and `reservation_of_a_late_shard_keeps_its_space`.

@@ -18,9 +18,9 @@ A limit on what a shard grants before the others know of it was written first, f
 
 While bytes are reserved, `statfs` shows that much less.
 
-## What remains
+## Limits
 
-A single `fallocate` of all available bytes gets that space only from the zone of each drive that is kept for partly written segments, and many short, scattered writes can add more padding than 1/32.
+A single `fallocate` of all available bytes gets that space only from the zone of each drive that is kept for partly written segments, which suffices in `reservation_of_all_available_bytes_commits`. Many short, scattered writes can add more padding than 1/32, and then depend on the cleaner.
 
 ## Tests
 
@@ -40,6 +40,6 @@ The excess arises because each summary renews a shard's share before it has the 
 
 With the smaller share, all shards wait at once, and concurrent large reservations counted each other, so all were refused.
 
-The smaller share is now kept, and a large reservation is refused only for the requests of lower shards. It waits for those with an earlier ticket, and a refused one stops waiting, so no cycle forms. The scenario `K750` passes all 25 rounds. Its cost is 0.6 s for each `fallocate` above a quarter of its shard's share.
+The smaller share is now kept, and a large reservation is refused only for the requests of lower shards. It waits for those with an earlier ticket, and a refused one stops waiting, so no cycle forms. The scenario `K750` passes. The cost is 0.6 s for each `fallocate` above a quarter of its shard's share.
 
 `concurrent_reservations_stay_within_available_bytes` and `exactly_one_of_exclusive_reservations_is_granted_for_any_tickets` check the two rules.

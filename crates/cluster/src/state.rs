@@ -5,7 +5,7 @@
 //! - Every drive's node is in the map.
 //! - A shard is in the map only after its Raft group has been initialized.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,8 @@ pub(crate) enum MapChange {
     RetireAddress(Address),
     /// Raises the active protocol version.
     ActivateVersion(u16),
+    /// Since protocol version 10.
+    SetFallocatedBytes(ShardId, u64),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -54,6 +56,9 @@ pub(crate) struct MapState {
     /// The addresses of removed nodes. Later nodes may have them again.
     #[serde(default)]
     pub retired_addresses: Arc<BTreeSet<Address>>,
+    /// The approximate reservations of each shard, which count until its first report after a start of all nodes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fallocated_bytes: Option<BTreeMap<ShardId, u64>>,
 }
 
 impl MapState {
@@ -108,6 +113,11 @@ impl MapState {
             }
             MapChange::ActivateVersion(version) => {
                 map.active_protocol_version = map.active_protocol_version.max(version);
+            }
+            MapChange::SetFallocatedBytes(shard, bytes) => {
+                self.fallocated_bytes
+                    .get_or_insert_default()
+                    .insert(shard, bytes);
             }
             MapChange::PlanShards(plans) => self.planned_shards = Arc::new(plans),
             MapChange::PublishShard(shard) => {

@@ -232,16 +232,13 @@ impl Auditor {
     }
 
     /// Whether `status` is healthy, apart from labels that a fault has damaged. Only an operator can
-    /// replace those. The last writes of a seed can also fill a tiny cluster, after the ballast has stopped.
+    /// replace those.
     fn is_repaired(&self, status: &ClusterStatus) -> bool {
         let history = self.history.lock();
-        let mut permitted = Vec::from_iter(history.damaged_label_nodes.iter().map(|&index| {
+        let permitted = Vec::from_iter(history.damaged_label_nodes.iter().map(|&index| {
             let (node, fault) = (NodeId(index as u32), MetadataDriveFault::DamagedLabel);
             format!("the metadata drive of {node} {fault}")
         }));
-        if status.usage.live_bytes * 100 > status.usage.capacity_bytes * 85 {
-            permitted.push("the cluster is full".to_owned());
-        }
         let mut problems = (status.problems.iter())
             .filter(|problem| problem.health != Health::Healthy)
             .peekable();

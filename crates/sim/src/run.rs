@@ -69,12 +69,12 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
     let tenant = model
         .clone()
         .run_tenant(cluster.get_auditor().cluster, admin_index);
-    let mut admin_tasks = Vec::new();
-    if profile.has_ballast {
-        admin_tasks.push(cluster.spawn_task(admin_index, model.clone().run_ballast(admin_index)));
+    let ballast_task = profile.has_ballast.then(|| {
+        let task = cluster.spawn_task(admin_index, model.clone().run_ballast(admin_index));
         cluster.wait_until("the ballast", || model.conditions.lock().has_full_ballast);
-    }
-    admin_tasks.push(cluster.spawn_task(admin_index, tenant));
+        task
+    });
+    let tenant_task = cluster.spawn_task(admin_index, tenant);
 
     let verify_repair = |cluster: &mut Cluster| {
         cluster.run_on_admin(Auditor::wait_until_repaired);
@@ -101,8 +101,12 @@ pub fn run_seed(seed: u64, log_level: Option<Level>) -> Outcome {
         workload_tasks,
         ..
     } = injector;
-    for task in workload_tasks.into_values().chain(admin_tasks) {
+    for task in workload_tasks.into_values().chain([tenant_task]) {
         cluster.wait_for_task("a client's workloads", task);
+    }
+    if let Some(task) = ballast_task {
+        let paths = cluster.wait_for_task("the ballast", task);
+        cluster.run_on_admin(|_| model.clone().shrink_ballast(paths));
     }
     cluster.run_on_admin(Auditor::wait_until_repaired);
 

@@ -12,6 +12,7 @@ mod problems;
 mod publisher;
 mod rate_limits;
 mod rebuilds;
+mod reservations;
 mod shards;
 mod status;
 mod upgrade;
@@ -30,6 +31,7 @@ pub(crate) use admin::change_cluster;
 pub(crate) use balance::count_replicas;
 pub use balance::{VoterPlanner, list_groups};
 pub(crate) use monitor::Monitor;
+use reservations::list_reservation_changes;
 pub use upgrade::fetch_node_versions;
 use upgrade::find_required_activation;
 pub(crate) use upgrade::register_upgrade_routes;
@@ -71,13 +73,16 @@ async fn lead_map(context: &Arc<Context>, group: &Group<MapState>, term: u64) {
         sleep(TICK_INTERVAL).await;
     }
     tracing::info!(term, "leading the cluster map");
-    *context.monitor.lock() = Some(Monitor::new(
+    let mut monitor = Monitor::new(
         context.config.clone(),
         term,
         group.read(|state| state.map.clone()),
         context.client.get_usage(),
         Instant::now(),
-    ));
+    );
+    let fallocated_bytes = group.read(|state| state.fallocated_bytes.clone());
+    monitor.add_recorded_reservations(fallocated_bytes.unwrap_or_default());
+    *context.monitor.lock() = Some(monitor);
     let update_map = async {
         loop {
             if let Err(error) = run_tick(context, group).await {
@@ -101,10 +106,11 @@ async fn lead_map(context: &Arc<Context>, group: &Group<MapState>, term: u64) {
 async fn run_tick(context: &Context, group: &Group<MapState>) -> Result<()> {
     // A leader that is cut off from its quorum must not count the nodes' silence.
     group.confirm_leadership().await?;
-    let mut changes = context.with_monitor(|monitor, now| {
+    let (mut changes, usage) = context.with_monitor(|monitor, now| {
         let tick = TICK_INTERVAL * u32::from(monitor.has_recent_heartbeat(now));
-        Ok(monitor.advance_time(tick, now))
+        Ok((monitor.advance_time(tick, now), monitor.space.get_usage()))
     })?;
+    changes.extend(group.read(|state| list_reservation_changes(state, &usage)));
     changes.extend(group.read(|state| find_required_activation(&state.map)));
     if changes.is_empty() {
         return Ok(());

@@ -509,6 +509,17 @@ impl Monitor {
         }
     }
 
+    /// Substitutes a report with only `fallocated_bytes` for each of those shards that has none.
+    pub(super) fn add_recorded_reservations(&mut self, fallocated_bytes: BTreeMap<ShardId, u64>) {
+        for (shard, fallocated_bytes) in fallocated_bytes {
+            self.shards.entry(shard).or_insert(ShardReport {
+                shard,
+                fallocated_bytes,
+                ..ShardReport::default()
+            });
+        }
+    }
+
     /// Like [`Self::update_usage`], but reuses a recent summary. Every busy shard asks 50 times a
     /// second, and an update visits every drive.
     fn refresh_usage(&mut self, now: Instant) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Derives from the summary which available bytes the present drives can place (I22).
+//! Derives from the summary which available bytes the present drives can place (I18).
 
 use std::time::Duration;
 

@@ -90,7 +90,7 @@ impl SpaceTracker {
         }
     }
 
-    pub(crate) fn get_usage(&self) -> Arc<ClusterUsage> {
+    pub fn get_usage(&self) -> Arc<ClusterUsage> {
         self.usage.clone()
     }
 

@@ -2,13 +2,15 @@
 //! faults, so their model is exact.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::Rng;
 use shinglefs_client::Client;
+use shinglefs_protocol::cluster::ClusterUsage;
 use tokio::time::sleep;
 
 use super::{Application, Model};
-use crate::files::{clone_file, generate_content, read_file, remove_path, write_file};
+use crate::files::{Path, clone_file, generate_content, read_file, remove_path, write_file};
 
 const FILL_PERCENTAGE: u64 = 85;
 /// If lost or drained nodes raise the fill above this, and writes have failed with `NoSpace` for
@@ -19,9 +21,37 @@ const MIN_AVAILABLE_PERCENTAGE: u64 = 3;
 /// Tiny zones explain no larger reserve.
 const MAX_RESERVE_PERCENTAGE: u64 = 20;
 const DELETION_DELAY_MS: u64 = 20_000;
+/// Exceeds the time in which the summary shows a deletion.
+const REPORT_DELAY: Duration = Duration::from_secs(2);
+
+fn is_filled_to_reserve(usage: &ClusterUsage) -> bool {
+    let get_bytes = |percentage| usage.capacity_bytes * percentage / 100;
+    usage.reserved_bytes <= get_bytes(MAX_RESERVE_PERCENTAGE)
+        && usage.reserved_bytes > get_bytes(100 - MAX_FILL_PERCENTAGE - MIN_AVAILABLE_PERCENTAGE)
+        && usage.available_bytes() < get_bytes(MIN_AVAILABLE_PERCENTAGE)
+}
+
+fn is_overfilled(usage: &ClusterUsage) -> bool {
+    usage.live_bytes > usage.capacity_bytes * MAX_FILL_PERCENTAGE / 100
+        || is_filled_to_reserve(usage)
+}
 
 impl Model {
-    pub async fn run_ballast(self: Arc<Self>, host_index: usize) {
+    /// Deletes those of the ballast's `paths` that the last writes of the other workloads have displaced.
+    pub async fn shrink_ballast(self: Arc<Self>, mut paths: Vec<Path>) {
+        let client = Client::new(self.auditor.cluster.clone(), self.profile.cluster.client);
+        sleep(REPORT_DELAY).await;
+        while is_overfilled(&*client.cluster().fetch_usage().await)
+            && let Some(path) = paths.pop()
+        {
+            remove_path(&client, &path, false).await.unwrap();
+            sleep(REPORT_DELAY).await;
+        }
+        client.close().await.unwrap();
+    }
+
+    /// Returns the paths of its remaining files.
+    pub async fn run_ballast(self: Arc<Self>, host_index: usize) -> Vec<Path> {
         let client = Client::new(self.auditor.cluster.clone(), self.profile.cluster.client);
         let mut application = Application::new(client.clone(), host_index, self.clone());
         let zone_size_bytes = self.profile.cluster.data_geometry.zone_size_bytes as usize;
@@ -30,14 +60,8 @@ impl Model {
         while !self.conditions.lock().is_stopping {
             let (start_ms, usage) = (application.get_time_ms(), client.cluster().get_usage());
             // No file is deleted because a node is lost, unless the others have no space.
-            let get_bytes = |percentage| usage.capacity_bytes * percentage / 100;
-            let is_reserve_large = usage.reserved_bytes <= get_bytes(MAX_RESERVE_PERCENTAGE)
-                && usage.reserved_bytes
-                    > get_bytes(100 - MAX_FILL_PERCENTAGE - MIN_AVAILABLE_PERCENTAGE);
-            let meets_reserve =
-                is_reserve_large && usage.available_bytes() < get_bytes(MIN_AVAILABLE_PERCENTAGE);
-            overflow_time_ms
-                .take_if(|_| usage.live_bytes <= get_bytes(MAX_FILL_PERCENTAGE) && !meets_reserve);
+            let meets_reserve = is_filled_to_reserve(&usage);
+            overflow_time_ms.take_if(|_| !is_overfilled(&usage));
             if usage.capacity_bytes > 0
                 && overflow_time_ms.is_some_and(|time_ms| start_ms >= time_ms + DELETION_DELAY_MS)
             {
@@ -89,5 +113,6 @@ impl Model {
             }
         }
         application.close_client(0).await;
+        Vec::from_iter(files.into_iter().map(|(path, _)| path))
     }
 }

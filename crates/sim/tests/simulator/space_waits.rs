@@ -1,4 +1,4 @@
-//! A wait for space precedes the acceptance of a write, and has an end (I22).
+//! A wait for space precedes the acceptance of a write, and has an end (I18).
 
 use std::mem::replace;
 use std::sync::Arc;
@@ -24,6 +24,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const STEP: Duration = Duration::from_millis(100);
 const RECORD: &[u8] = &[1; 64 << 10];
+const FIRST_MOUNT_HOST: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -203,21 +204,19 @@ fn accepted_writes_commit_while_nodes_restart() {
     Fill::new(1, 8, Fault::Restarts).check_waits();
 }
 
-/// The other ten nodes have five sixths of the capacity (K415).
-#[test]
-#[should_panic(expected = "the reserved bytes wait")]
-fn reservation_of_all_available_bytes_commits_while_two_nodes_are_down() {
-    let mut cluster = Fill::new(1, 1, Fault::None).start_cluster();
+/// One `fallocate` takes `percentage` of the available bytes. They are written after `down_nodes` have stopped.
+fn commit_reservation(shard_count: u16, percentage: u64, down_nodes: &[usize]) {
+    let mut cluster = Fill::new(1, shard_count, Fault::None).start_cluster();
     let status = wait_for_status(&mut cluster, |status| {
         status.usage.writable_segment_count > 0
     });
-    let length_bytes = status.usage.available_bytes() / 10 * 9;
+    let length_bytes = status.usage.available_bytes() * percentage / 100;
     let file = cluster.run_on_client(0, async move |client| {
         let file = create_file(&client, InodeId::ROOT, "reserved").await;
         (file.change_range(0, length_bytes, false, false).await).unwrap();
         file
     });
-    (10..12).for_each(|node| cluster.kill_process(node));
+    (down_nodes.iter()).for_each(|&node| cluster.kill_process(node));
     let result = cluster.run_on_client(0, async move |_| {
         let write_records = async {
             write_range(&file, length_bytes).await?;
@@ -228,7 +227,20 @@ fn reservation_of_all_available_bytes_commits_while_two_nodes_are_down() {
     result.expect("the reserved bytes wait").unwrap();
 }
 
-const EXPIRED_MOUNT_HOST: usize = 12;
+/// K750
+#[test]
+fn reservation_of_all_available_bytes_commits() {
+    for shard_count in [1, 4] {
+        commit_reservation(shard_count, 100, &[]);
+    }
+}
+
+/// The other ten nodes have five sixths of the capacity (K415).
+#[test]
+#[should_panic(expected = "the reserved bytes wait")]
+fn reservation_of_most_available_bytes_commits_while_two_nodes_are_down() {
+    commit_reservation(1, 90, &[10, 11]);
+}
 
 async fn write_range(file: &File, length_bytes: u64) -> Result<()> {
     for index in 0..length_bytes / RECORD.len() as u64 {
@@ -254,7 +266,7 @@ fn reserve_beside_expired_mount(
         write_range(&file, length_bytes).await.unwrap();
         file
     });
-    cluster.set_paused(EXPIRED_MOUNT_HOST, true);
+    cluster.set_paused(FIRST_MOUNT_HOST, true);
     cluster.run_for(SESSION_TIMEOUT + 50 * STEP);
     let reservation = cluster.run_on_client(1, async |client| {
         let (file, mut end) = (create_file(&client, InodeId::ROOT, "reserved").await, 0);
@@ -267,7 +279,7 @@ fn reserve_beside_expired_mount(
         }
         (file, end)
     });
-    cluster.set_paused(EXPIRED_MOUNT_HOST, false);
+    cluster.set_paused(FIRST_MOUNT_HOST, false);
     let task = cluster.spawn_on_client(0, async move |_| file.close().await);
     cluster.run_for(CLOSE_TIMEOUT / 3);
     (task, reservation)
@@ -294,4 +306,76 @@ fn writes_of_an_expired_session_take_only_unreserved_space() {
         });
         cluster.wait_for_task("the close", task).unwrap();
     }
+}
+
+/// Mount 0 is promised 50% or 40% of the space on shard 1, and pauses. All nodes restart, and mount 1 writes all that
+/// it can while that shard has no quorum. Then the promised bytes must commit.
+fn commit_after_late_shard(is_reservation: bool) {
+    let mut cluster = Fill::new(1, 2, Fault::None).start_cluster();
+    let status = wait_for_status(&mut cluster, |status| {
+        status.usage.writable_segment_count > 0
+    });
+    let length_bytes = status.usage.available_bytes() / 100 * if is_reservation { 50 } else { 40 };
+    let (directory, file) = cluster.run_on_client(0, async move |client| {
+        let first = create_directory_on(&client, &create_path(InodeId::ROOT, 0), 0).await;
+        let second = create_directory_on(&client, &create_path(InodeId::ROOT, 1), 1).await;
+        let file = create_file(&client, second, "promised").await;
+        if is_reservation {
+            (file.change_range(0, length_bytes, false, false).await).unwrap();
+            sleep(20 * STEP).await;
+        } else {
+            write_range(&file, length_bytes).await.unwrap();
+        }
+        (first, file)
+    });
+    cluster.set_paused(FIRST_MOUNT_HOST, true);
+    let map = cluster.get_auditor().cluster.get_map();
+    let mut late_nodes = map.shards[1].voters.clone();
+    late_nodes.sort_by_key(|node| {
+        [&map.map_voters, &map.shards[0].voters].map(|voters| voters.contains(node))
+    });
+    let late_nodes = Vec::from_iter(late_nodes[..3].iter().map(|node| node.0 as usize));
+    (0..12).for_each(|node| cluster.kill_process(node));
+    for node in (0..12).filter(|node| !late_nodes.contains(node)) {
+        cluster.start_node(node);
+    }
+    let written_bytes = Arc::<AtomicU64>::default();
+    let filler = cluster.spawn_on_client(1, |client| {
+        let written_bytes = written_bytes.clone();
+        async move {
+            let file = create_file(&client, directory, "filler").await;
+            while file.write(WritePosition::Append, RECORD).await.is_ok() {
+                written_bytes.fetch_add(RECORD.len() as u64, Relaxed);
+            }
+        }
+    });
+    cluster.run_for(WRITE_TIMEOUT);
+    assert!(
+        written_bytes.load(Relaxed) > 0,
+        "one shard stops all writers"
+    );
+    filler.abort();
+    (late_nodes.into_iter()).for_each(|node| cluster.start_node(node));
+    cluster.set_paused(FIRST_MOUNT_HOST, false);
+    let result = cluster.run_on_client(0, async move |_| {
+        let write_records = async {
+            write_range(&file, length_bytes * u64::from(is_reservation)).await?;
+            file.close().await
+        };
+        timeout(2 * CLOSE_TIMEOUT, write_records).await
+    });
+    result.expect("the promised bytes wait").unwrap();
+}
+
+/// K723
+#[test]
+fn reservation_of_a_late_shard_keeps_its_space() {
+    commit_after_late_shard(true);
+}
+
+/// K721
+#[test]
+#[should_panic(expected = "the promised bytes wait")]
+fn credit_of_a_late_shard_keeps_its_space() {
+    commit_after_late_shard(false);
 }

@@ -1,5 +1,5 @@
 # Bug: K902
-"""A range that `fallocate` has reserved can be written on a full cluster, also if a clone shares it.
+"""A range that `fallocate` has reserved can be written on a full cluster, also in a clone.
 
 With --control, the range is punched before `fallocate`.
 """

@@ -1,3 +1,4 @@
+# Possible violation: ^no overwrite has completed for \d+ s$
 # Bug: K232
 """At 86% full, two of ten drives become 100 times slower while files are overwritten in place.
 The live bytes do not grow, so no write may fail with ENOSPC, however slow the cleaner is. `status`
@@ -6,6 +7,7 @@ names the drives as the cause of the wait, and the writes continue once those ha
 --control leaves the drives at their normal speed.
 """
 
+import itertools
 import random
 import threading
 import time
@@ -16,6 +18,7 @@ from harness.files import MIB, generate_bytes, write_file
 from harness.scenario import IS_CONTROL, run_scenario
 
 FILE_BYTES, WRITER_COUNT, FAULT_SECONDS = 2 * MIB, 4, 150
+MAX_STALL_SECONDS = 30
 
 
 def check_cluster(cluster):
@@ -42,6 +45,10 @@ def check_cluster(cluster):
         cluster.inject_fault(node, 0, "slow:100")
     start_time = time.monotonic()
     has_failed.wait(FAULT_SECONDS)
+    times = sorted(
+        [start_time, *(max(start_time, value) for value in success_times), time.monotonic()]
+    )
+    stall_seconds = max(end - start for start, end in itertools.pairwise(times))
     log("overwrites at", [round(value - start_time) for value in success_times[-25:]])
     if errors:
         cluster.log_admin("status")
@@ -54,6 +61,8 @@ def check_cluster(cluster):
     expected_count = len(success_times) + 5 * WRITER_COUNT
     if not wait_until(lambda: len(success_times) >= expected_count, 90) or errors:
         return f"the writes have not recovered: errors={errors}, {cluster.format_status()}"
+    if stall_seconds > MAX_STALL_SECONDS:
+        return f"no overwrite has completed for {stall_seconds:.0f} s"
 
 
 run_scenario(

@@ -31,7 +31,7 @@ use super::capacity::MemoryLevel;
 use super::context::LeaderContext;
 use crate::state::ShardState;
 use requirement::{AppendClaims, compute_requirement};
-use space_share::{SpaceShare, is_placeholder};
+use space_share::SpaceShare;
 use table::{CreditTable, Requirement, WaiterId};
 
 /// The summary of the free space reflects a deletion within this time.
@@ -69,8 +69,7 @@ impl CreditService {
     pub fn new(context: Arc<LeaderContext>) -> Self {
         let usage = context.cluster.get_usage();
         let published_bytes = (usage.shards.get(usize::from(context.shard.0)))
-            .filter(|report| !is_placeholder(&usage, report))
-            .map_or(u64::MAX, |report| report.outstanding_credit_bytes);
+            .map_or(0, |report| report.outstanding_credit_bytes);
         Self {
             table: Mutex::new(
                 context

@@ -44,16 +44,17 @@ pub struct SpaceShare {
     /// Half of what the writable segments hold beyond all promises, also if no byte is available. The other
     /// half is for padding and for the other shards.
     pub surplus_bytes: u64,
-    /// Whether a shard has not reported since the cluster started, so that its bytes count as available.
+    /// Whether a shard has not reported since the cluster started, so that its live bytes count as available.
     pub has_unknown_shard: bool,
     /// The file bytes of one segment.
     pub segment_bytes: u64,
 }
 
 /// Whether the map leader has substituted `report` for a shard that has not reported since the cluster started.
-pub fn is_placeholder(usage: &ClusterUsage, report: &ShardReport) -> bool {
+fn is_placeholder(usage: &ClusterUsage, report: &ShardReport) -> bool {
     let placeholder = ShardReport {
         shard: report.shard,
+        fallocated_bytes: report.fallocated_bytes,
         ..ShardReport::default()
     };
     usage.is_space_returning && *report == placeholder
@@ -82,7 +83,11 @@ impl SpaceShare {
         let trusted_bytes = trusted_bytes * u64::from(!has_unknown_shard);
         let shard_count = map.shards.len().max(1) as u64;
         let available_bytes = usage.get_reported_available_bytes();
-        let deliverable_bytes = available_bytes.min(trusted_bytes + writable_count * segment_bytes);
+        // `available_bytes` then include live bytes, so only the writable segments back the reservations.
+        let fallocated_bytes =
+            usage.sum_shards(|report| report.fallocated_bytes) * u64::from(has_unknown_shard);
+        let deliverable_bytes = available_bytes
+            .min((trusted_bytes + writable_count * segment_bytes).saturating_sub(fallocated_bytes));
         // Shards cannot share a segment. Of those that only wait, the one with the oldest request goes first.
         let get_rank = |shard, report: Option<&ShardReport>| {
             (

@@ -164,7 +164,7 @@ pub struct CreditTable {
 }
 
 impl CreditTable {
-    /// `published_bytes` is the outstanding credit in the previous leader's last report, or `u64::MAX` without one.
+    /// `published_bytes` is the outstanding credit in the previous leader's last report.
     pub fn new(quotas: &QuotaTable, published_bytes: u64) -> Self {
         let allotments = quotas.allotments().iter();
         Self {

@@ -162,6 +162,8 @@ fn command_replaces_all_copies_of_a_full_cluster_and_two_always_remain() {
 fn copy_that_has_outgrown_a_full_node_keeps_its_predecessor_and_gets_the_next_zones() {
     let mut cluster = start_periodic_cluster(3);
     let file_count = fill_data_drives(&mut cluster);
+    // No copy is due for half a period then, so none is measured before the growth and written after it.
+    assert_eq!(replace_copies(&mut cluster), Ok(Vec::new()));
     create_links(&mut cluster, "later", 2 * LINK_COUNT);
     cluster.run_for(2 * COPY_PERIOD);
     let previous_copies = list_copies(&mut cluster);

@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use futures::future::join_all;
 use shinglefs_cluster::fetch_node_versions;
+use shinglefs_protocol::cluster::ClusterMap;
+use shinglefs_protocol::cluster_update::WatchCluster;
 use shinglefs_protocol::version::{ActivateVersion, BinaryVersion, VersionRange};
-use shinglefs_routing::ClusterClient;
+use shinglefs_routing::{ClusterClient, GetCurrentMap, WATCH_HOLD_TIME};
 
 use super::mounts::{fetch_mounts, format_location};
 use super::{DRY_RUN_NOTICE, format_table, request_change, wait_for_completion};
@@ -161,5 +164,29 @@ async fn finalize_upgrade(cluster: &ClusterClient, is_dry_run: bool, limit: Peri
     if is_dry_run {
         return print_line(DRY_RUN_NOTICE);
     }
+    let map = request_change(cluster, &GetCurrentMap).await?;
+    wait_for_completion(Some(limit), async || {
+        Ok(find_outdated_node(cluster, &map).await)
+    })
+    .await?;
     print_line(format!("Protocol version {version} is active."))
+}
+
+/// Describes a running node that lacks `map`. It would let an old worker take a mount over, and then refuse it.
+async fn find_outdated_node(cluster: &ClusterClient, map: &ClusterMap) -> Option<String> {
+    let request = WatchCluster {
+        known_map_version: map.version - 1,
+    };
+    let checks = map.nodes.iter().map(async |(node, info)| {
+        let update = cluster
+            .rpc()
+            .call(&info.address, &request, 2 * WATCH_HOLD_TIME)
+            .await
+            .ok()?;
+        update
+            .map
+            .is_none()
+            .then(|| format!("{node} has not received the new version"))
+    });
+    join_all(checks).await.into_iter().flatten().next()
 }

@@ -43,4 +43,4 @@ The estimate can count an ended session for up to a second longer.
 
 ## Tests
 
-`inherited_space_follows_the_reports_with_one_listing_for_each_expiry` counts the listings. No test has that many mounts.
+`inherited_space_follows_the_reports_with_one_listing_for_each_expiry` counts the listings, and fails if each call lists again. No test has that many mounts.

@@ -28,6 +28,10 @@ const MAX_LOG_FACTOR: u64 = 4;
 const SNAPSHOT_AMPLIFICATION: u64 = 12;
 /// From this fill ratio on, a state that has shrunk gets a snapshot, so that the ratio follows it.
 const MIN_TRACKED_FILL_RATIO: f64 = 0.5;
+/// A lagging follower delays a leader's next snapshot until the log has this fraction of its limit.
+const MAX_DELAYED_SNAPSHOT_RATIO: f64 = 0.5;
+/// The same for the purge, which takes no time.
+const MAX_DELAYED_PURGE_RATIO: f64 = 0.75;
 
 pub(crate) struct IncomingSnapshot {
     transfer_id: u64,
@@ -77,6 +81,27 @@ impl Replica {
             || fill_ratio >= MIN_TRACKED_FILL_RATIO && adapter.applied.read().has_shrunk())
             && adapter.applied.read().log_bytes > 0
             && self.get_snapshot_bytes()? > 0)
+    }
+
+    /// Whether a responsive follower is behind the stored snapshot, and the log has at most `max_ratio` of
+    /// its limit. A purge would drop the entries after the snapshot that it receives, so it would need another.
+    fn is_log_needed(&self, raft: &Raft, max_ratio: f64) -> Result<bool, StoreError> {
+        let (store, id) = (&self.context.store, self.member.replica);
+        let Some((meta, _)) = store.get_snapshot(id)? else {
+            return Ok(false);
+        };
+        let replication = raft.metrics().borrow_watched().replication.clone();
+        let timeout = self.context.config.get_term_timeout();
+        let has_lagging_peer = replication.into_iter().flatten().any(|(peer, matched)| {
+            peer != id
+                && matched < meta.last_log_id
+                && self.contacts.lock().get_health(peer).is_responsive(timeout)
+        });
+        let log_bytes = store.read_log(id, |log| log.entries.get_size_bytes())?;
+        Ok(has_lagging_peer
+            && log_bytes as f64 <= self.get_limit_bytes()? as f64 * max_ratio
+            && !store.is_space_scarce()
+            && store.get_fill_ratio() < 1.0)
     }
 
     /// Fails if a leader must refuse a command of `size_bytes`.
@@ -139,11 +164,18 @@ impl Replica {
     pub async fn compact_log(&self, raft: &Raft, adapter: &RaftAdapter) -> Result<()> {
         let mut progress = raft.data_metrics();
         // The previous process may have stopped between a snapshot and its purge.
-        self.purge_log(raft).await?;
-        let mut early_snapshot_time = Instant::now();
+        self.publish_snapshot(raft).await?;
+        let (mut early_snapshot_time, mut is_purge_due) = (Instant::now(), true);
         loop {
+            if is_purge_due && !self.is_log_needed(raft, MAX_DELAYED_PURGE_RATIO)? {
+                self.purge_log(raft).await?;
+                is_purge_due = false;
+            }
             let log_bytes = adapter.applied.read().log_bytes;
-            if log_bytes < self.get_threshold_bytes()? {
+            if is_purge_due
+                || log_bytes < self.get_threshold_bytes()?
+                || self.is_log_needed(raft, MAX_DELAYED_SNAPSHOT_RATIO)?
+            {
                 tokio::select! {
                     biased;
                     () = self.snapshot_request.notified() => {}
@@ -167,7 +199,10 @@ impl Replica {
                 Ordering::Relaxed,
             );
             match result {
-                Ok(()) => self.purge_log(raft).await?,
+                Ok(()) => {
+                    self.publish_snapshot(raft).await?;
+                    is_purge_due = true;
+                }
                 Err(error @ StoreError::Full { .. }) => {
                     tracing::error!(group = %self.group, %error, "cannot write a snapshot");
                     sleep(RETRY_INTERVAL).await;
@@ -177,10 +212,9 @@ impl Replica {
         }
     }
 
-    /// Purges the entries in the stored snapshot, except a suffix for followers that lag a little.
-    async fn purge_log(&self, raft: &Raft) -> Result<()> {
-        let store = &self.context.store;
-        let Some((meta, _)) = store.get_snapshot(self.member.replica)? else {
+    /// Makes Raft use the stored snapshot.
+    async fn publish_snapshot(&self, raft: &Raft) -> Result<()> {
+        let Some((meta, _)) = self.context.store.get_snapshot(self.member.replica)? else {
             return Ok(());
         };
         let mut progress = raft.data_metrics();
@@ -192,6 +226,15 @@ impl Replica {
                 .map_err(convert_raft_error)?;
             progress.changed().await.map_err(convert_raft_error)?;
         }
+        Ok(())
+    }
+
+    /// Purges the entries in the stored snapshot, except a suffix for followers that lag a little.
+    async fn purge_log(&self, raft: &Raft) -> Result<()> {
+        let store = &self.context.store;
+        let Some((meta, _)) = store.get_snapshot(self.member.replica)? else {
+            return Ok(());
+        };
         let (base_bytes, limit_bytes) = (self.get_base_threshold_bytes(), self.get_limit_bytes()?);
         let (mut index, last_index, is_purge_overdue) =
             store.read_log(self.member.replica, |log| {

@@ -524,3 +524,46 @@ async fn snapshot_transfer_leaves_most_of_the_drive_time_to_commits() {
         "{max_duration:?}"
     );
 }
+
+/// K871. The leader writes one snapshot after another, each as slowly as it can send one.
+#[tokio::test(start_paused = true)]
+async fn restarted_voter_catches_up_beside_a_sustained_load() {
+    const VALUE_COUNT: u64 = 4096;
+    const VALUE_BYTES: usize = 14 << 10;
+    let geometry = DeviceGeometry {
+        zone_count: 256,
+        zone_size_bytes: 16 << 20,
+        max_open_zone_count: 128,
+    };
+    let mut cluster = Cluster::start_with_geometry(3, 5, geometry).await;
+    cluster.config.snapshot_log_bytes = 2 << 20;
+    cluster.crash_all_nodes().await;
+    for node in 0..5 {
+        cluster.start_node(node).await;
+    }
+    let (leader_node, leader) = cluster.wait_for_leader(GROUP).await;
+    let value = create_value(0, VALUE_BYTES);
+    let mut keys = (0..VALUE_COUNT).cycle();
+    // About 4.5 MB a second. The log may refuse commands only while the state is built.
+    let mut write_batch = async || {
+        let proposals = (keys.by_ref().take(8)).map(|key| leader.propose((key, value.clone())));
+        let proposals = futures::future::try_join_all(proposals);
+        let (result, ()) = tokio::join!(proposals, sleep(Duration::from_millis(25)));
+        result.is_ok()
+    };
+    for _ in 0..VALUE_COUNT / 8 {
+        write_batch().await;
+    }
+    let follower_node = (leader_node + 1) % 5;
+    cluster.kill_node(follower_node).await;
+    for _ in 0..200 {
+        assert!(write_batch().await);
+    }
+    cluster.start_node(follower_node).await;
+    let start_time = Instant::now();
+    while leader.get_status().healthy_voter_count < 5 {
+        assert!(write_batch().await);
+        assert!(start_time.elapsed() < Duration::from_secs(15));
+    }
+    println!("caught up after {:?}", start_time.elapsed());
+}

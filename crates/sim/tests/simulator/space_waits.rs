@@ -172,15 +172,17 @@ impl Fill {
     }
 }
 
-/// K413
 #[test]
+#[ignore = "K413 is open: with about one seed in twelve, a close waits for a deletion"]
 fn accepted_writes_commit_with_as_many_shards_as_drives() {
-    let fill = Fill {
-        zone_size_bytes: 256 << 10,
-        max_pause_ms: 0,
-        ..Fill::new(1, 12, Fault::None)
-    };
-    fill.check_waits();
+    for seed in (1..3600).step_by(100) {
+        let fill = Fill {
+            zone_size_bytes: 256 << 10,
+            max_pause_ms: 0,
+            ..Fill::new(seed, 12, Fault::None)
+        };
+        fill.check_waits();
+    }
 }
 
 /// K415

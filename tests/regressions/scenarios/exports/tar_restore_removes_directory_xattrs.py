@@ -40,7 +40,7 @@ def check_cluster(cluster):
     script = re.findall(r"```sh\n(.*?)```", MANUAL.read_text(), re.S)[-1]
     script = script.replace("/srv/vision", "restored").replace("zstd -dc", "cat")
     os.mkdir(f"{scratch}/restored")
-    check_command("sh", "-ec", script, cwd=scratch)
+    check_command("bash", "-c", script, cwd=scratch)
     assert "trusted.outside" in os.listxattr(scratch)
     return list_differences(f"{scratch}/restored", root)
 

@@ -69,7 +69,8 @@ define_id!(
 
 const SHARD_SHIFT: u32 = 52;
 const TERM_SHIFT: u32 = 30;
-/// After a recovery, a shard's sequence numbers and data versions continue at `term << RESTORED_SEQUENCE_SHIFT`.
+/// After a recovery, a shard's sequence numbers and data versions continue from at least
+/// `term << RESTORED_SEQUENCE_SHIFT`.
 /// A term has 22 bits, and a mount uses bit 51 of an inode id.
 pub const RESTORED_SEQUENCE_SHIFT: u32 = 29;
 pub const MAX_SHARD_COUNT: usize = 1 << (u64::BITS - SHARD_SHIFT);

@@ -193,6 +193,13 @@ pub enum NamespaceRepair {
         expected_change_time: Timestamp,
         directories: Vec<InodeId>,
     },
+    /// Creates a directory that only root can enter, unless `name` exists. It ignores seals and the memory cap,
+    /// and needs protocol version 10.
+    CreateDirectory {
+        parent: InodeId,
+        name: Bytes,
+        hash_seed: u64,
+    },
 }
 
 /// Returns the time after which a restored shard has lost its changes, in nanoseconds since the epoch.

@@ -1,11 +1,14 @@
 //! What changes when a shard starts again from an earlier state.
 
-use shinglefs_protocol::RESTORED_SEQUENCE_SHIFT;
-use shinglefs_protocol::file::Timestamp;
+use shinglefs_protocol::file::{EntryTarget, FileKind, Timestamp};
 use shinglefs_protocol::maintenance::NamespaceRepair;
+use shinglefs_protocol::segment::Lifetime;
+use shinglefs_protocol::{InodeId, RESTORED_SEQUENCE_SHIFT};
 
 use super::ShardState;
+use super::rules::RulesVersion;
 use super::tables::intents::ReadScope;
+use crate::transaction::NewInode;
 
 impl ShardState {
     /// Other shards and running mounts know the inode ids, session ids and data versions of the lost
@@ -13,7 +16,11 @@ impl ShardState {
     pub(super) fn prepare_restored_state(&mut self, term: u64) {
         self.provisional_log = None;
         let sequence = term << RESTORED_SEQUENCE_SHIFT;
-        self.last_sequence = sequence;
+        // The low 32 bits of inode numbers continue, so that they stay unique.
+        self.last_sequence = match self.rules_version >= RulesVersion::V8 {
+            true => sequence.next_multiple_of(1 << 32) + u64::from(self.last_sequence as u32),
+            false => sequence,
+        };
         self.sessions.set_last_sequence(sequence);
         // A replica has no time of its own.
         let change_times_ns = self
@@ -97,8 +104,55 @@ impl ShardState {
                         self.inodes.seals.keep_seals(inode, directories);
                     }
                 }
+                NamespaceRepair::CreateDirectory {
+                    parent,
+                    name,
+                    hash_seed,
+                } => {
+                    if self.read_entry(parent, &name) == Ok(None) {
+                        self.create_private_directory(parent, &name, hash_seed, time);
+                    }
+                }
                 NamespaceRepair::FinishRecovery => self.loss_time_ns = None,
             }
         }
+    }
+
+    fn create_private_directory(
+        &mut self,
+        parent: InodeId,
+        name: &[u8],
+        hash_seed: u64,
+        time: Timestamp,
+    ) {
+        let template = NewInode {
+            shard: self.shard,
+            parent,
+            kind: FileKind::Directory,
+            mode: 0o700,
+            uid: 0,
+            gid: 0,
+            device_number: 0,
+            symlink_target: Default::default(),
+            lifetime: Lifetime::Long,
+            lifetime_xattr: None,
+            hash_seed,
+            time,
+            tree: self.inodes.usage.get_tree(parent),
+            writer: None,
+            inherited_acl: None,
+        };
+        self.last_sequence += 1;
+        let (inode, kind) = (InodeId::new(self.shard, self.last_sequence), template.kind);
+        self.create_inode(inode, &template);
+        let target = Some(EntryTarget { inode, kind });
+        (self.directories).set_entry(
+            &mut self.inodes,
+            self.rules_version,
+            parent,
+            name,
+            target,
+            time,
+        );
     }
 }

@@ -21,7 +21,7 @@ use shinglefs_session::Sessions;
 use super::Namespace;
 use super::lost_changes::LostChanges;
 use crate::fsck::tree_repair::repair_trees;
-use crate::query::query_shard;
+use crate::query::{query_shard, read_directory};
 
 /// An inode needs at most four repairs in succession, each after two listings.
 const MAX_LISTING_COUNT: usize = 16;
@@ -194,7 +194,14 @@ impl Repairer<'_> {
             }
         };
         let change_owner = async {
-            let inode = result?.attributes.inode;
+            let inode = match result {
+                Err(Error::File(FileError::Sealed | FileError::NoSpace))
+                    if self.cluster.get_map().active_protocol_version >= PROTOCOL_VERSION_10 =>
+                {
+                    return self.force_directory_creation(&name).await;
+                }
+                result => result?.attributes.inode,
+            };
             let changes = SetAttributes {
                 inode,
                 uid: Some(0),
@@ -205,6 +212,20 @@ impl Repairer<'_> {
         let result = change_owner.await;
         sessions.close().await;
         Ok(self.adoptive_parent.insert((result?, name)).clone())
+    }
+
+    /// Creates the directory `name`, which the root does not have, despite a seal or the memory cap.
+    async fn force_directory_creation(&self, name: &str) -> Result<InodeId> {
+        let repair = NamespaceRepair::CreateDirectory {
+            parent: InodeId::ROOT,
+            name: name.to_owned().into(),
+            hash_seed: self.cluster.environment().generate_u64(),
+        };
+        self.send_repairs(ShardId::ROOT, &[repair]).await?;
+        let root = read_directory(self.cluster, InodeId::ROOT).await?;
+        let mut entries = root.into_iter().flat_map(|(_, root)| root.entries);
+        let entry = entries.find(|entry| entry.name == name);
+        Ok(entry.ok_or(FileError::NotFound)?.target.inode)
     }
 
     /// A lost rename and a lost link leave the same state, and a write to an old name must not change

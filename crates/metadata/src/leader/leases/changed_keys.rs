@@ -155,7 +155,8 @@ impl KeyList<'_> {
 
     fn add_repair(&mut self, repair: &NamespaceRepair) {
         match repair {
-            NamespaceRepair::SetEntry { parent, name, .. } => {
+            NamespaceRepair::SetEntry { parent, name, .. }
+            | NamespaceRepair::CreateDirectory { parent, name, .. } => {
                 self.add_requested(CacheKey::list_for_change(*parent, name), true);
             }
             NamespaceRepair::SetLinks { inode, .. } => self.add_resolved(*inode, true),

@@ -6,7 +6,7 @@
 
 **Cause.** NumPy writes through a duplicate of `fileno()` with C's `fwrite`, and ignores the result of `fclose`. The stream never sees that error. A plain file has the same loss, but `create_file` promises more.
 
-**Fix.** NumPy then seeks the stream to the offset that it believes to have reached. If a seek after `fileno()` ends beyond the final size, the block fails with `EIO`. The original errno is not available. A stream without `fileno()` would have avoided the case, but `FileSystemWriter` calls it for `fsync`.
+**Fix.** NumPy then seeks the stream to the offset that it believes to have reached. If any seek after `fileno()` ends beyond the final size, the block fails with `EIO`. A first version kept only the last seek, and a review passed it with a `seek(0)` for a header. The original errno is not available. A stream without `fileno()` would have avoided the case, but `FileSystemWriter` calls it for `fsync`.
 
 **Cost.** A program that calls `fileno()`, seeks beyond the end and writes nothing there now fails.
 

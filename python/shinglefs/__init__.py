@@ -30,7 +30,7 @@ class _CheckedFile(io.FileIO):
 
     write_error: OSError | None = None
     _is_descriptor_shared = False
-    # The target of the last `seek` after `fileno`, unless a truncation has followed it.
+    # The highest target of a `seek` since `fileno` and the last truncation.
     _seek_offset = 0
 
     def write(self, data: Any, /) -> int:  # noqa: ANN401
@@ -46,7 +46,8 @@ class _CheckedFile(io.FileIO):
 
     def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
         offset = super().seek(offset, whence)
-        self._seek_offset = offset if self._is_descriptor_shared else 0
+        if self._is_descriptor_shared:
+            self._seek_offset = max(self._seek_offset, offset)
         return offset
 
     def truncate(self, size: int | None = None, /) -> int:

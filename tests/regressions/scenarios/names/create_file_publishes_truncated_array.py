@@ -22,6 +22,8 @@ def save_array(path, array):
     try:
         with shinglefs.create_file(path) as stream:
             numpy.save(stream, array)
+            # A writer can return to its header.
+            stream.seek(0)
     except OSError:
         return "an error"
     return "ok"

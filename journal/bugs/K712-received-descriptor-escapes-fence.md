@@ -18,7 +18,7 @@ While a lock is unconfirmed or lost, each write-back scans that lock's processes
 
 ## Cost
 
-None while all locks are valid. Otherwise a write-back waits for one scan of up to 2 s for each such lock.
+None while all locks are valid. Otherwise a write-back waits for one scan of up to 2 s for the processes of each such lock; see [K887](K887-lost-locks-drop-unrelated-stores.md).
 
 ## Stores from before the doubt
 

@@ -99,7 +99,7 @@ impl PreparedMount {
             .get_or_init(|| Arc::new(Services::new(client, kernel, &options, Handle::current())));
         let write_back = cache::write_back::write_back_periodically(Arc::downgrade(services));
         services.dispatcher.runtime.spawn(write_back);
-        let fencing = requests::lock_holders::fence_stores_periodically(Arc::downgrade(services));
+        let fencing = cache::write_back::fence_stores_periodically(Arc::downgrade(services));
         services.dispatcher.runtime.spawn(fencing);
         requests::releases::answer_handle_checks(services);
         if let Some(inheritance) = inheritance {

@@ -14,6 +14,17 @@ use crate::mount::services::Services;
 const WRITE_BACK_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval of the search for mapped files while there is none.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A lock of a cut-off mount is unconfirmed for five times as long before it ends.
+const STORE_SCAN_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Ties buffered stores to their holders' unconfirmed locks, until the mount has ended.
+pub async fn fence_stores_periodically(services: Weak<Services>) {
+    while let Some(services) = services.upgrade() {
+        (services.lock_holders.fence_buffered_stores(&services.files)).await;
+        drop(services);
+        sleep(STORE_SCAN_INTERVAL).await;
+    }
+}
 
 /// The call's path walk needs the root's attributes. If it waited for them, it would keep the mount busy.
 async fn wait_for_root(services: &Weak<Services>) -> Option<()> {

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shinglefs_protocol::InodeId;
 
@@ -115,12 +115,17 @@ impl MappableFiles {
     }
 }
 
+/// The start and the result of the latest scan of some processes' descendants. It is locked during a scan.
+type DescendantScan = Arc<tokio::sync::Mutex<Option<(Instant, Arc<MappableFiles>)>>>;
+
 pub struct Processes {
     /// That of the mount.
     device: (u32, u32),
     process_ids: ExpiringMap<Caller, ProcessIds>,
     /// The result for a process depends on its ancestors.
     scans: ExpiringMap<ProcessIds, ProcessScan>,
+    /// By the process ids, and whether `O_WRONLY` descriptors count.
+    descendant_scans: ExpiringMap<(ProcessIds, bool), DescendantScan>,
 }
 
 /// Lists the ancestors in `process_ids` that no `execve` is known to separate from its first process.
@@ -314,6 +319,7 @@ impl Processes {
             device,
             process_ids: ExpiringMap::new(CACHE_TTL),
             scans: ExpiringMap::new(CACHE_TTL),
+            descendant_scans: ExpiringMap::new(CACHE_TTL),
         }
     }
 
@@ -337,8 +343,23 @@ impl Processes {
     }
 
     /// Does the same for `process_ids` and their descendants. If `includes_write_only`, their `O_WRONLY`
-    /// descriptors count too.
+    /// descriptors count too. Calls share any scan that has begun after their `request_time`.
     pub async fn list_files_of_descendants(
+        &self, process_ids: ProcessIds, includes_write_only: bool, request_time: Instant,
+    ) -> Arc<MappableFiles> {
+        let key = (process_ids.clone(), includes_write_only);
+        let shared_scan = self.descendant_scans.get(&key).unwrap_or_default();
+        self.descendant_scans.insert(key, shared_scan.clone());
+        let mut last_scan = shared_scan.lock().await;
+        if let Some((_, files)) = last_scan.as_ref().filter(|(time, _)| *time > request_time) {
+            return files.clone();
+        }
+        let start_time = Instant::now();
+        let scan = self.scan_descendants(process_ids.to_vec(), includes_write_only);
+        last_scan.insert((start_time, scan.await.into())).1.clone()
+    }
+
+    async fn scan_descendants(
         &self, process_ids: Vec<i32>, includes_write_only: bool,
     ) -> MappableFiles {
         let device = self.device;

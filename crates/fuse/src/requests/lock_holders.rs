@@ -10,7 +10,7 @@ mod writer_locks;
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -30,11 +30,11 @@ use crate::cache::unconfirmed_pages::drop_unconfirmed_pages;
 use crate::context::RequestContext;
 use crate::context::callers::Caller;
 use crate::context::processes::{
-    CACHE_TTL, InheritedFiles, Lineage, Orphan, Process, ProcessScan, Processes, list_fork_parents,
+    CACHE_TTL, InheritedFiles, Lineage, Orphan, Process, ProcessIds, ProcessScan, Processes,
+    list_fork_parents,
 };
 use crate::convert::RequestResult;
 use crate::expiring_map::ExpiringMap;
-use crate::mount::services::Services;
 use crate::requests::files::FileHandles;
 use crate::requests::open_file::OpenFile;
 use writer_locks::WriterLocks;
@@ -43,8 +43,6 @@ use writer_locks::WriterLocks;
 const CONFIRMATION_TTL: Duration = Duration::from_millis(2);
 /// The kernel reports the last close of a file only after `close` has returned.
 const RELEASE_GRACE_PERIOD: Duration = Duration::from_millis(50);
-/// A lock of a cut-off mount is unconfirmed for five times as long before it ends.
-const STORE_SCAN_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_MAPPER_COUNT: usize = 64;
 
 /// Mappable handles, each with its inode.
@@ -188,15 +186,6 @@ fn can_change_pages(open: &OpenFile) -> bool {
 fn compute_open_time(open: &OpenFile) -> Duration {
     let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
     now.saturating_sub(open.open_time.elapsed())
-}
-
-/// Runs until the mount has ended.
-pub async fn fence_stores_periodically(services: Weak<Services>) {
-    while let Some(services) = services.upgrade() {
-        (services.lock_holders.fence_buffered_stores(&services.files)).await;
-        drop(services);
-        sleep(STORE_SCAN_INTERVAL).await;
-    }
 }
 
 impl LockHolders {
@@ -466,30 +455,33 @@ impl LockHolders {
                 (processes.iter()).any(|process| holder.may_share_mappings(process))
                     || holder.may_map_file(inode, state)
             }));
-            sets.extend(Box::pin(self.scan_unconfirmed_holders(inode, files)).await);
+            let scan = self.scan_unconfirmed_holders(inode, files, std::time::Instant::now());
+            sets.extend(Box::pin(scan).await);
         }
         Vec::from_iter(sets.into_iter().map(|set| open.file.require_locks(set)))
     }
 
     /// Ties the stores that were written back under valid locks to those that are now unconfirmed.
-    async fn fence_buffered_stores(&self, files: &FileHandles) {
+    pub async fn fence_buffered_stores(&self, files: &FileHandles) {
         if self.are_all_locks_valid() {
             return;
         }
+        let start_time = std::time::Instant::now();
         let handles = Vec::from_iter(files.storing_handles.read().iter().copied());
         for open in (handles.into_iter()).filter_map(|handle| files.find_file(FileHandle(handle))) {
             if open.file.has_buffered_stores() {
-                for set in self.scan_unconfirmed_holders(open.cache.inode, files).await {
+                let scan = self.scan_unconfirmed_holders(open.cache.inode, files, start_time);
+                for set in scan.await {
                     open.file.require_locks(set);
                 }
             }
         }
     }
 
-    /// Lists the sets of the unconfirmed locks whose holders can now change the pages of `inode`. No request
-    /// shows that a holder has received a descriptor since it took its lock.
+    /// Lists the sets of the unconfirmed locks whose holders can change the pages of `inode` after
+    /// `request_time`. No request shows that a holder has received a descriptor since it took its lock.
     async fn scan_unconfirmed_holders(
-        &self, inode: InodeId, files: &FileHandles,
+        &self, inode: InodeId, files: &FileHandles, request_time: std::time::Instant,
     ) -> Vec<Arc<LockSet>> {
         let holders = Vec::from_iter(
             (self.state.lock().holders.iter())
@@ -497,18 +489,21 @@ impl LockHolders {
                 .map(|holder| {
                     (
                         holder.set.clone(),
-                        Vec::from_iter(holder.process_ids.clone()),
+                        ProcessIds::from_iter(holder.process_ids.clone()),
                     )
                 }),
         );
-        let mut sets = Vec::new();
-        for (set, process_ids) in holders {
-            let has_cached_writer = (files.files.read().values()).any(|open| {
+        let has_cached_writer = !holders.is_empty()
+            && (files.files.read().values()).any(|open| {
                 open.cache.inode == inode && !open.mode.is_mappable && can_change_pages(open)
             });
-            let scan = self
-                .processes
-                .list_files_of_descendants(process_ids, has_cached_writer);
+        let mut sets = Vec::new();
+        for (set, process_ids) in holders {
+            let scan = self.processes.list_files_of_descendants(
+                process_ids,
+                has_cached_writer,
+                request_time,
+            );
             sets.extend(scan.await.may_contain(inode).then_some(set));
         }
         sets

@@ -142,7 +142,7 @@ impl Caller {
         id.is_some_and(|id| test_kill_process(id) == Err(Errno::SRCH))
     }
 
-    /// Whether a signal is pending that ends the process. It stays pending during the exit.
+    /// Whether a signal ends the process. Only one without a core dump stays pending during the exit.
     pub fn is_killed(self) -> bool {
         let harmless_mask: u64 = HARMLESS_SIGNALS
             .iter()
@@ -151,6 +151,16 @@ impl Caller {
         self.read_status().is_some_and(|status| {
             let survived_mask = harmless_mask | status.sigblk | status.sigign | status.sigcgt;
             (status.sigpnd | status.shdpnd) & !survived_mask != 0
+                // A thread without memory is in no `execve`, whose lock `stat` needs.
+                || (status.vmsize.is_none() && self.is_exiting_by_signal())
+        })
+    }
+
+    /// `PF_SIGNALED` does not show that, because a normal exit sets it in all other threads.
+    fn is_exiting_by_signal(self) -> bool {
+        self.read_stat().is_some_and(|stat| {
+            stat.flags & StatFlags::PF_EXITING.bits() != 0
+                && stat.exit_code.is_some_and(|code| libc::WIFSIGNALED(code))
         })
     }
 

@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use shinglefs_client::Client;
@@ -18,6 +18,7 @@ use crate::expiring_map::ExpiringMap;
 use crate::inodes::aliases::Location;
 use crate::inodes::table::InodeTable;
 use crate::kernel::node_calls::{CALL_TIMEOUT, LOCK_TIMEOUT, LONG_LOCK_TIMEOUT, NodeCalls};
+use crate::requests::dispatch::poll_or_spawn;
 use crate::requests::pending::PendingRequests;
 
 /// A search costs two requests for each ancestor, and fails for a directory outside the mount's root.
@@ -30,6 +31,8 @@ pub struct MovedDirectories {
     failed_searches: ExpiringMap<INodeNo, ()>,
     /// The lookups that wait for [`Self::restore_dentry`].
     pending_lookups: PendingRequests<Location>,
+    /// The ancestors whose lookup has exceeded [`CALL_TIMEOUT`], until it ends. No call waits for those again.
+    stalled_ancestors: Arc<PendingRequests<INodeNo>>,
 }
 
 /// Returns `None` for an unknown caller. The thread must be waiting for a reply.
@@ -50,6 +53,7 @@ impl MovedDirectories {
             calls,
             failed_searches: ExpiringMap::new(SEARCH_RETRY_DELAY),
             pending_lookups: PendingRequests::default(),
+            stalled_ancestors: Arc::default(),
         }
     }
 
@@ -57,19 +61,41 @@ impl MovedDirectories {
     /// kernel's check that neither directory of a rename is below the other's name.
     pub async fn update_location(&self, thread_id: u32, node: INodeNo) {
         self.attach_node(node, false, LONG_LOCK_TIMEOUT).await;
-        let ancestors = self.list_unleased_ancestors(node);
+        let mut ancestors = self.list_unleased_ancestors(node);
+        if !ancestors.is_empty() {
+            let stalled_ancestors = self.stalled_ancestors.list_values();
+            ancestors.retain(|ancestor| !stalled_ancestors.contains(ancestor));
+        }
         if ancestors.is_empty() {
             return;
         }
         // Other calls must not wait for the ancestors' shards.
         let attach_ancestors = async {
             if is_renaming(thread_id).await != Some(false) {
-                for ancestor in ancestors {
+                for &ancestor in &ancestors {
                     self.attach_node(ancestor, false, LONG_LOCK_TIMEOUT).await;
                 }
             }
         };
+        let start_time = Instant::now();
         let _ = tokio::time::timeout(CALL_TIMEOUT, Box::pin(attach_ancestors)).await;
+        if start_time.elapsed() >= CALL_TIMEOUT {
+            for ancestor in ancestors {
+                self.start_background_lookup(ancestor);
+            }
+        }
+    }
+
+    /// Keeps `ancestor` in `stalled_ancestors` until its shard has answered.
+    fn start_background_lookup(&self, ancestor: INodeNo) {
+        let (nodes, stalled_ancestors) = (self.nodes.clone(), self.stalled_ancestors.clone());
+        poll_or_spawn(async move {
+            let location = nodes.directories.read().find_location(ancestor).cloned();
+            if let Some(location) = location {
+                let _lookup = stalled_ancestors.add_request(ancestor);
+                (nodes.is_at_location(nodes.get_inode(ancestor), &location)).await;
+            }
+        });
     }
 
     /// Lists the ancestors of the dentry of `node` whose location no lease confirms, nearest first.

@@ -22,8 +22,8 @@ With 512 readers that poll once a second, and a local appender that pauses for 2
 
 ## Cost
 
-A raise can wait for an earlier scan and then for its own, so two starved readers can delay it for 20 s.
+A raise can wait for an earlier scan and then for its own. At first, two starved readers could so delay it for 20 s; one timeout of 10 s now covers both scans.
 
 ## Tests
 
-`appends/append_inspects_idle_reader_once` counted 20,757 reads before, and 556 after. No test isolates the shared scan.
+`appends/append_inspects_idle_reader_once` counted 20,757 reads before, and 556 after. Unit tests of `end_readers.rs` check the shared scan and its timeout.

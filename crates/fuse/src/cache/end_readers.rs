@@ -5,15 +5,18 @@
 //!
 //! Invariant: between the drop of a padded page and a raise of the size, each such thread has slept or run.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
+use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::cache::pages::PageCache;
 use crate::cache::size::{MAX_WAKE_UP_DELAY, POLL_INTERVAL, REPLY_TIMEOUT};
 use crate::context::callers::Caller;
+use crate::requests::dispatch::poll_or_spawn;
 
 /// A read loads the size within this much CPU time after it has taken its page.
 const MAX_LOAD_DURATION: Duration = Duration::from_millis(1);
@@ -64,31 +67,94 @@ async fn wait_for_progress(thread: Caller, request_time: Instant) -> bool {
     }
 }
 
+/// The start of the latest complete scan. It is locked during a scan.
+#[derive(Default)]
+pub struct SharedScans(Arc<Mutex<Option<tokio::time::Instant>>>);
+
+impl SharedScans {
+    /// Waits up to [`REPLY_TIMEOUT`] for a scan that begins after this call: `scan`, or that of a concurrent
+    /// call. A scan outlives the timeout, because later calls can share it.
+    async fn wait_for_scan(&self, scan: impl Future<Output = bool> + Send + 'static) {
+        let (last_scan_time, call_time) = (self.0.clone(), tokio::time::Instant::now());
+        let (sender, receiver) = oneshot::channel();
+        poll_or_spawn(async move {
+            let mut last_scan_time = last_scan_time.lock().await;
+            if last_scan_time.is_none_or(|time| time <= call_time) {
+                let scan_time = tokio::time::Instant::now();
+                if scan.await {
+                    *last_scan_time = Some(scan_time);
+                }
+            }
+            let _ = sender.send(());
+        });
+        let _ = timeout(REPLY_TIMEOUT, receiver).await;
+    }
+}
+
 impl PageCache {
-    /// Waits for all but the `calling_thread`, if `size_bytes` would turn any padding into data. Concurrent calls
-    /// share one scan, which a starved thread delays by at most [`REPLY_TIMEOUT`].
+    /// Waits for all but the `calling_thread`, if `size_bytes` would turn any padding into data. Starved
+    /// threads delay that by at most [`REPLY_TIMEOUT`].
     pub(super) async fn wait_for_end_readers(
-        &self, size_bytes: u64, calling_thread: Option<Caller>,
+        self: &Arc<Self>, size_bytes: u64, calling_thread: Option<Caller>,
     ) {
-        let call_time = Instant::now();
-        let mut last_scan_time = self.size_changes.reader_scan_time.lock().await;
-        if last_scan_time.is_some_and(|time| time > call_time) {
-            return;
-        }
-        let scan_time = Instant::now();
+        let scan = self.clone().scan_end_readers(size_bytes, calling_thread);
+        self.size_changes.reader_scans.wait_for_scan(scan).await;
+    }
+
+    /// Returns whether `size_bytes` has needed the scan, which then also serves each other size.
+    async fn scan_end_readers(
+        self: Arc<Self>, size_bytes: u64, calling_thread: Option<Caller>,
+    ) -> bool {
         let Some(readers) = self.state.lock().find_end_readers(size_bytes).cloned() else {
-            return;
+            return false;
         };
+        let state = &self.state;
         let waits = readers.0.into_iter().map(|(thread, time)| async move {
             if Some(thread) != calling_thread
                 && timeout(REPLY_TIMEOUT, wait_for_progress(thread, time)).await != Ok(false)
-                && let Some(readers) = &mut self.state.lock().end_readers
+                && let Some(readers) = &mut state.lock().end_readers
                 && readers.0.get(&thread) == Some(&time)
             {
                 readers.0.remove(&thread);
             }
         });
         join_all(waits).await;
-        *last_scan_time = Some(scan_time);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the milliseconds that calls after 0, 1 and 2 ms have waited, and the count of scans.
+    async fn measure_waits(scan_duration: Duration) -> (Vec<u128>, usize) {
+        let (scans, scan_count) = (&SharedScans::default(), &Arc::new(Mutex::new(0)));
+        let durations = join_all((0..3).map(|delay_ms| async move {
+            sleep(Duration::from_millis(delay_ms)).await;
+            let (start_time, scan_count) = (tokio::time::Instant::now(), scan_count.clone());
+            let scan = async move {
+                sleep(scan_duration).await;
+                *scan_count.lock().await += 1;
+                true
+            };
+            scans.wait_for_scan(scan).await;
+            start_time.elapsed().as_millis()
+        }))
+        .await;
+        sleep(3 * scan_duration).await;
+        (durations, *scan_count.lock().await)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_during_a_scan_share_the_next_one() {
+        let actual = measure_waits(Duration::from_millis(100)).await;
+        assert_eq!(actual, (vec![100, 199, 198], 2));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn consecutive_starved_scans_delay_a_call_by_one_timeout() {
+        let expected = (vec![REPLY_TIMEOUT.as_millis(); 3], 2);
+        assert_eq!(measure_waits(REPLY_TIMEOUT).await, expected);
     }
 }

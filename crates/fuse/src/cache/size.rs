@@ -21,6 +21,7 @@ use shinglefs_protocol::file::Attributes;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
+use crate::cache::end_readers::SharedScans;
 use crate::cache::loopback_file::LoopbackFile;
 use crate::cache::pages::{PageCache, WHOLE_FILE};
 use crate::cache::racing_requests::LOCKED_PAGE_TIMEOUT;
@@ -72,8 +73,7 @@ pub struct SizeChanges {
     pub zeroings: PendingZeroings,
     /// Held from the query of a lowering's target until the kernel has that size.
     lowering_lock: tokio::sync::Mutex<()>,
-    /// The start of the latest complete scan of the end readers. It is held during a scan.
-    pub(super) reader_scan_time: tokio::sync::Mutex<Option<Instant>>,
+    pub(super) reader_scans: SharedScans,
 }
 
 impl Default for SizeChanges {
@@ -90,7 +90,7 @@ impl Default for SizeChanges {
             waiting_fills: TaskTracker::new(),
             zeroings: PendingZeroings::default(),
             lowering_lock: Default::default(),
-            reader_scan_time: Default::default(),
+            reader_scans: SharedScans::default(),
         }
     }
 }
@@ -414,7 +414,7 @@ impl PageCache {
     /// Call it once reads return the new bytes of `range`, which a write has not copied into the pages.
     /// Older kernels drop the overwritten pages before the request or not at all.
     pub async fn drop_written_pages(
-        &self, range: &Range<u64>, is_append: bool,
+        self: &Arc<Self>, range: &Range<u64>, is_append: bool,
     ) -> RequestResult<()> {
         loop {
             let affected_range = {
@@ -460,7 +460,7 @@ impl PageCache {
     /// A read takes its page before it loads the size. So before that rises to `size_bytes`, one that
     /// has just received the padded page gets time to finish, and a known one is awaited. The calling
     /// `thread` has finished its own.
-    pub async fn wait_for_readers(&self, size_bytes: u64, thread: Option<Caller>) {
+    pub async fn wait_for_readers(self: &Arc<Self>, size_bytes: u64, thread: Option<Caller>) {
         let padding_time = self.state.lock().find_padding_time(size_bytes, thread);
         if padding_time.is_some_and(|time| time.elapsed() < MAX_WAKE_UP_DELAY) {
             sleep(PREEMPTION_DELAY).await;

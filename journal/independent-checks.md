@@ -80,7 +80,7 @@ No later commit was run.
 
 | Report | Cause |
 |---|---|
-| SQLite's "malformed" on a mount that was cut off for 39 s | Presumably its name for a read that fails with `EIO` after the lost lock. The database was intact |
+| SQLite's "malformed" on a mount that was cut off for 39 s | Its name for a read that fails with `EIO`. In five outages, all 7 such reports followed one, and all 30,637 other page reads were right. The recorder now observes SQLite's reads, and judges the report as `EIO` only if one of the same operation has failed |
 | LMDB lost updates with a writable mapping | The check locked another file, and only a lock of the mapped file shows other mounts' stores |
 | The rename of a sealed tree gave `EIO` instead of `EROFS` | It came after a killed worker, which had presumably dropped writes below that tree |
 

@@ -8,6 +8,7 @@ import sqlite3
 import time
 import traceback
 
+from history.sqlite_reads import read_errors
 from history.state import (
     ALL_MOUNTS,
     context,
@@ -37,6 +38,7 @@ def record_operation(name, mounts=ALL_MOUNTS, since=None, pause=None):
     """Record the block's outcome and suppress its errors. Its descriptors opened at `since`."""
     start_time, outcome = get_time(), {"result": "ok", "detail": ""}
     pending_times[context.worker_index] = start_time
+    read_errors.clear()
     try:
         yield outcome
     except OSError as error:
@@ -53,7 +55,7 @@ def record_operation(name, mounts=ALL_MOUNTS, since=None, pause=None):
     except sqlite3.Error as error:
         outcome.update(
             result="VIOLATION"
-            if "malformed" in str(error)
+            if "malformed" in str(error) and errno.EIO not in read_errors
             else "ENOSPC"
             if error.sqlite_errorname == "SQLITE_FULL"
             else "EIO",

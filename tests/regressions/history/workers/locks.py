@@ -19,6 +19,7 @@ from harness.libc import LIBC
 from history.content import check_bytes, make_content
 from history.file_access import access_mapping, call_libc, map_file, open_descriptor, read_by_method
 from history.recording import ViolationError, check_condition, record_operation
+from history.sqlite_reads import install_read_observer
 from history.state import (
     DATABASE_INDEX,
     MAPPING_BYTES,
@@ -161,6 +162,7 @@ def run_lock_model(key):
 
 
 def run_database(mount):
+    install_read_observer()
     for _ in count_rounds():
         since, outcome, connection = get_time(), {"result": "ok"}, None
         while outcome["result"] == "ok" and not stop_flag[0]:

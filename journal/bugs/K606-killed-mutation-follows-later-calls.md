@@ -31,6 +31,8 @@ No fence reaches the shard then, and the request waited in the socket's send buf
 
 Outgoing sockets now have a linger time of zero, so their close discards unsent bytes, also at the death of the process. If the fence takes over 300 ms, the mount closes each control connection with a dropped call that no later response has passed, and only then answers. The other calls of that connection are repeated on a new one.
 
+The linger time loses nothing that a caller relies on. An outgoing socket carries only requests, and closes only when no call awaits a response or all calls fail with an unknown outcome. Responses leave through accepted sockets, which close as before.
+
 ## What remains
 
 A request that has reached a node before the partition, and waits there for a recall, an intent or its user's turn, can still take effect after the exit. The leader cannot tell that from a caller that still waits, unless the mount keeps renewing the request.

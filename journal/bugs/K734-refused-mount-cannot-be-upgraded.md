@@ -24,8 +24,8 @@ The buffered writes are dropped with `EIO`.
 
 The fix is in the supervisor, so it does not reach a mount that 7321e86e has started. That supervisor switches only after a drain, and replaces a dead worker by the same binary. Such a mount must be ended.
 
-No new binary can change that. The new worker gets no descriptor of the connection before the old one has reported its drain, and that needs a commit. Nodes that accepted the refused worker's commit would apply version 10's rules to a mount that does not follow them. No scenario shows it, because it needs that release's binary.
+No new binary can change that. The new worker gets no descriptor of the connection before the old one has reported its drain, and that needs a commit. Nodes that accepted the refused worker's commit would apply version 10's rules to a mount that does not follow them.
 
 ## Tests
 
-`mounts/mount_that_missed_finalize_can_be_upgraded`.
+`mounts/mount_that_missed_finalize_can_be_upgraded`. The marked `mounts/old_mount_that_missed_finalize_can_be_upgraded` needs a binary of 7321e86e in `$SHINGLEFS_PREVIOUS`.

@@ -14,7 +14,7 @@ A deletion released the reserved ranges, and the trash kept only the extents.
 
 ## Fix
 
-The trash keeps the ranges, which hold no space there. A restore holds their space as `fallocate` does. The exception of [K667](K667-restore-takes-reserved-space.md) for a cluster without promises does not apply, since the ranges are one.
+The trash keeps the ranges, also those over [shared bytes](K902-fallocate-of-clone-reserves-nothing.md), and they hold no space there. A restore holds their space as `fallocate` does. The exception of [K667](K667-restore-takes-reserved-space.md) for a cluster without promises does not apply, since the ranges are one.
 
 If only the data fits, the file returns without them, and the restore names it and exits with 1. Refusing it would leave data in a trash that a full cluster soon reclaims.
 
@@ -24,4 +24,4 @@ A row in the trash for each range, from the rules `V8` on. A file whose reservat
 
 ## Tests
 
-`trash/restore_keeps_reservation` fails without the fix. `restore_returns_random_reservations_from_v8_unless_it_drops_them` also checks the snapshots and the rules `V7`.
+`trash/restore_keeps_reservation` fails without the fix. `restore_returns_random_reservations_from_v8_unless_it_drops_them` also checks the snapshots and the rules `V7`, and `restore_returns_the_reservation_of_shared_bytes` the clones.

@@ -46,7 +46,10 @@ impl ShardState {
                 .iter()
                 .map(|extent| u64::from(extent.length_bytes))
                 .sum();
-            let reserved_ranges = Vec::from_iter(self.extents.reservations().list_ranges(inode));
+            let reserved_ranges = Vec::from_iter(
+                (self.extents.reservations().list_ranges(inode))
+                    .chain(self.extents.overwrite_reservations().list_ranges(inode)),
+            );
             if let Some((mut record, details)) = self.delete_orphan(inode) {
                 record.allocated_bytes = allocated_bytes;
                 if self.rules_version >= RulesVersion::V8 {

@@ -119,3 +119,21 @@ fn restored_directory_keeps_its_time_until_another_change() {
     restore_entry(&mut shard, directory, RestoreOptions::default());
     assert_eq!(get_time(&shard, directory), shard.time);
 }
+
+#[test]
+fn restore_returns_the_reservation_of_shared_bytes() {
+    let mut shard = TestShard::new(ShardId::ROOT);
+    shard.rules_version = RulesVersion::V8;
+    let [source, inode] = ["source", "clone"].map(|name| shard.create_file(name));
+    let lease = shard.create_segment();
+    let extent = build_extent(lease.segment, 0, 0, 100);
+    shard.commit_extent(lease, source, extent, false).unwrap();
+    (shard.state.edit_extents()).share_extents(inode, vec![extent], 100);
+    shard.state.edit_extents().reserve_range(inode, 40..150);
+    shard.remove_entry(InodeId::ROOT, "clone", false);
+    collect_garbage(&mut shard, 0);
+    restore_entry(&mut shard, InodeId::ROOT, RestoreOptions::default());
+    let extents = &shard.state.extents;
+    let tables = [extents.overwrite_reservations(), extents.reservations()];
+    assert_eq!(tables.map(|table| table.get_inode_bytes(inode)), [60, 50]);
+}

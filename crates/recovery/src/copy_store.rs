@@ -325,12 +325,12 @@ impl CopyStore {
     /// Stores the archive `bytes`, which has `header`. A failure leaves an incomplete copy.
     ///
     /// Each part replaces one of `reused_zones`, in their order, so that no writer can take that
-    /// space. Further parts take empty zones of `class`.
+    /// space. A part with `None`, and any further one, takes an empty zone of `class`.
     pub async fn write_copy(
         &self,
         header: ArchiveHeader,
         bytes: &mut ByteStream,
-        reused_zones: Vec<CopyZone>,
+        reused_zones: Vec<Option<CopyZone>>,
         class: AllocationClass,
     ) -> Result<()> {
         let capacity_bytes = self.get_part_capacity_bytes();
@@ -351,7 +351,7 @@ impl CopyStore {
                 is_last,
                 length_bytes,
             };
-            let class = match reused_zones.next() {
+            let class = match reused_zones.next().flatten() {
                 Some(zone) => zone.reset_zone().await.map(|()| AllocationClass::Clean)?,
                 None => class,
             };

@@ -5,7 +5,8 @@
 //!
 //! Invariants:
 //! - A complete copy is overwritten only if its successor fits, another holder has a more recent one,
-//!   and no other holder overwrites its own. Before protocol version 10 the last is not known.
+//!   and no other holder overwrites its own. The successor has all its other zones before it takes the
+//!   first of those. Before protocol version 10, other overwrites and the successor's length are not known.
 //! - A failed attempt keeps its zones for the next one, so a copy that does not fit collects the zones
 //!   that become empty. It returns what it has taken from the node's reserve.
 //! - A copy takes zones of the cleaner's reserve only if its predecessor returns as many.
@@ -20,10 +21,10 @@ use shinglefs_protocol::drive::AllocationClass;
 use shinglefs_protocol::version::PROTOCOL_VERSION_10;
 use shinglefs_protocol::{Error, GroupId, NodeId, Result};
 
-use crate::archive::{ArchiveHeader, ArchiveReader};
+use crate::archive::{ArchiveHeader, ArchiveReader, ByteStream};
 use crate::copy_schedule::list_holders;
 use crate::copy_store::{CopyStore, CopyZone};
-use crate::export::download_from_leader;
+use crate::export::{download_from_leader, download_measured_archive};
 use crate::messages::{CALL_TIMEOUT, DriveScan, ScanDataDrives};
 
 /// The result of one download of an archive.
@@ -107,8 +108,17 @@ impl CopyWriter {
         reused_zones: Vec<CopyZone>,
         class: AllocationClass,
     ) -> Result<Attempt> {
-        let cluster = &self.store.cluster;
-        let mut frames = download_from_leader(cluster, group, Some(self.retention)).await?;
+        let frames = download_from_leader(&self.store.cluster, group, Some(self.retention)).await?;
+        let reused_zones = reused_zones.into_iter().map(Some).collect();
+        self.write_frames(frames, reused_zones, class).await
+    }
+
+    async fn write_frames(
+        &self,
+        mut frames: ByteStream,
+        reused_zones: Vec<Option<CopyZone>>,
+        class: AllocationClass,
+    ) -> Result<Attempt> {
         let first_frame = stream::iter(frames.try_next().await?.map(Ok));
         let (header, _) = ArchiveReader::open(first_frame.clone().boxed()).await?;
         let length_bytes = Arc::new(AtomicUsize::new(0));
@@ -148,7 +158,7 @@ impl CopyWriter {
         }) else {
             return Ok(false);
         };
-        let mut reused_zones = zones.incomplete_zones;
+        let reused_zones = zones.incomplete_zones;
         if zone_count <= reused_zones.len() + count_spare_zones(AllocationClass::Clean) {
             let attempt = self.write_copy(group, reused_zones, AllocationClass::Clean);
             return Ok(matches!(attempt.await?, Attempt::Stored));
@@ -163,10 +173,35 @@ impl CopyWriter {
             }
             return Ok(false);
         }
+        let (zone_count, frames) = self.download_successor(group, zone_count).await?;
         tracing::info!(%group, zone_count, "overwriting a metadata copy");
-        reused_zones.extend(zones.complete_zones);
-        let attempt = self.write_copy(group, reused_zones, AllocationClass::Repair);
+        let mut reused_zones = Vec::from_iter(reused_zones.into_iter().map(Some));
+        let other_count = zone_count.saturating_sub(zones.complete_zones.len());
+        reused_zones.resize(other_count.max(reused_zones.len()), None);
+        reused_zones.extend(zones.complete_zones.into_iter().map(Some));
+        let attempt = self.write_frames(frames, reused_zones, AllocationClass::Repair);
         Ok(matches!(attempt.await?, Attempt::Stored))
+    }
+
+    /// Returns the zones that a new archive needs, and its frames. The metadata may have grown since an
+    /// earlier one needed `earlier_count` (K860).
+    async fn download_successor(
+        &self,
+        group: GroupId,
+        earlier_count: usize,
+    ) -> Result<(usize, ByteStream)> {
+        let (cluster, retention) = (&self.store.cluster, Some(self.retention));
+        if cluster.get_map().active_protocol_version < PROTOCOL_VERSION_10 {
+            return Ok((
+                earlier_count,
+                download_from_leader(cluster, group, retention).await?,
+            ));
+        }
+        let (length_bytes, frames) = download_measured_archive(cluster, group, retention).await?;
+        Ok((
+            (length_bytes as usize).div_ceil(self.store.get_part_capacity_bytes()),
+            frames,
+        ))
     }
 
     async fn can_overwrite_copy(&self, header: ArchiveHeader) -> bool {

@@ -42,6 +42,46 @@ pub(crate) async fn download_from_leader(
     group: GroupId,
     retention: Option<Duration>,
 ) -> Result<ByteStream> {
+    open_leader_export(cluster, group, retention, OpenExport::Leader(group)).await
+}
+
+/// Like [`download_from_leader`], and returns the archive's length in bytes before its first frame.
+pub(crate) async fn download_measured_archive(
+    cluster: &ClusterClient,
+    group: GroupId,
+    retention: Option<Duration>,
+) -> Result<(u64, ByteStream)> {
+    let request = OpenExport::MeasuredLeader(group);
+    let mut buffers = open_leader_export(cluster, group, retention, request).await?;
+    let mut length_bytes = 0;
+    // The frame of a header is longer than a length.
+    while let Some(buffer) = buffers.try_next().await? {
+        match buffer[..].try_into() {
+            Ok(length) => length_bytes += u64::from_be_bytes(length),
+            Err(_) => {
+                return Ok((
+                    length_bytes,
+                    stream::iter([Ok(buffer)]).chain(buffers).boxed(),
+                ));
+            }
+        }
+    }
+    Err(create_refusal(format!(
+        "the export of the {group} has no frame"
+    )))
+}
+
+/// See [`OpenExport::MeasuredLeader`].
+pub(crate) fn encode_frame_lengths(frames: ByteStream) -> ByteStream {
+    (frames.map_ok(|frame| (frame.len() as u64).to_be_bytes().to_vec().into())).boxed()
+}
+
+async fn open_leader_export(
+    cluster: &ClusterClient,
+    group: GroupId,
+    retention: Option<Duration>,
+    request: OpenExport,
+) -> Result<ByteStream> {
     // A shard whose log is full needs its copy most.
     let pin_segments = async || {
         if let GroupId::Shard(shard) = group
@@ -54,7 +94,6 @@ pub(crate) async fn download_from_leader(
         }
     };
     pin_segments().await;
-    let request = OpenExport::Leader(group);
     let response = (cluster.call_group_with_timeout(group, &request, CALL_TIMEOUT)).await?;
     // For the segments that were opened between the first pin and the export.
     pin_segments().await;

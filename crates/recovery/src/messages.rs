@@ -92,6 +92,9 @@ pub(crate) enum OpenExport {
     /// The state that the replica preserved when it was divergent.
     Preserved(GroupId),
     Copy(ArchiveHeader),
+    /// Like `Leader`. The length of each frame comes first, as a big-endian `u64` in a payload of its own.
+    /// Since protocol version 10.
+    MeasuredLeader(GroupId),
 }
 
 /// Identifies the next step of a transfer. A step is executed at most once.

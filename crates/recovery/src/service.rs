@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use shinglefs_cluster::ClusterConfig;
 use shinglefs_environment::Environment;
 use shinglefs_protocol::cluster::MetadataDriveFault;
@@ -18,7 +18,7 @@ use crate::archive::{ArchiveHeader, ByteStream, encode_archive};
 use crate::copy_schedule::CopyKeeper;
 use crate::copy_store::{CopyStore, StoredCopy, load_headers};
 use crate::create_refusal;
-use crate::export::refresh_map;
+use crate::export::{encode_frame_lengths, refresh_map};
 use crate::messages::{
     BeginRestore, HandOverCopies, InspectReplicas, ListShardZones, OpenExport, ReadExport,
     RefreshCopies, ReplicaInspection, RestoreChunk, ScanDataDrives, ScrubCopies, SetDisplayedPlan,
@@ -93,7 +93,19 @@ impl RecoveryService {
     async fn open_archive(&self, request: OpenExport) -> Result<ByteStream> {
         // The archive must contain every change before `time`.
         let (cluster, time) = (self.config.cluster, self.environment.get_wall_time().into());
+        let create_header = |group, position| ArchiveHeader {
+            cluster,
+            group,
+            position,
+            time,
+        };
         let (group, (position, chunks)) = match request {
+            OpenExport::MeasuredLeader(group) => {
+                let (position, chunks) = self.host.export_state_repeatedly(group, false).await?;
+                let header = create_header(group, position);
+                let [measured_frames, frames] = chunks.map(|chunks| encode_archive(header, chunks));
+                return Ok(encode_frame_lengths(measured_frames).chain(frames).boxed());
+            }
             OpenExport::Leader(group) => (group, self.host.export_state(group, false).await?),
             OpenExport::Replica(group) => (group, self.host.export_state(group, true).await?),
             OpenExport::Preserved(group) => (group, self.host.export_preserved_state(group).await?),
@@ -107,15 +119,7 @@ impl RecoveryService {
                 });
             }
         };
-        Ok(encode_archive(
-            ArchiveHeader {
-                cluster,
-                group,
-                position,
-                time,
-            },
-            chunks,
-        ))
+        Ok(encode_archive(create_header(group, position), chunks))
     }
 
     fn add_route<R: Request, F: Future<Output = Result<R::Response>> + Send + 'static>(

@@ -167,6 +167,18 @@ impl ReplicaHost {
         group: GroupId,
         includes_uncommitted: bool,
     ) -> Result<(LogPosition, Box<dyn Iterator<Item = Vec<u8>> + Send>)> {
+        let (position, [chunks]) = self
+            .export_state_repeatedly(group, includes_uncommitted)
+            .await?;
+        Ok((position, chunks))
+    }
+
+    /// Like [`Self::export_state`], with `N` iterators over the same chunks.
+    pub async fn export_state_repeatedly<const N: usize>(
+        &self,
+        group: GroupId,
+        includes_uncommitted: bool,
+    ) -> Result<(LogPosition, [Box<dyn Iterator<Item = Vec<u8>> + Send>; N])> {
         let replica = (self.find_replica(group)).ok_or(Error::NotLeader {
             group,
             leader: None,
@@ -199,7 +211,7 @@ impl ReplicaHost {
         let applied = adapter.applied.read();
         Ok((
             LogPosition::new(applied.meta.last_log_id),
-            applied.state.clone_for_export().encode_chunks(),
+            std::array::from_fn(|_| applied.state.clone_for_export().encode_chunks()),
         ))
     }
 

@@ -187,6 +187,37 @@ fn copy_that_has_outgrown_a_full_node_keeps_its_predecessor_and_gets_the_next_zo
     assert_copies_replaced(&mut cluster, &previous_copies);
 }
 
+/// K860.
+#[test]
+fn copy_that_grows_before_its_overwrite_keeps_its_predecessor() {
+    let mut cluster = start_cluster(2, ClusterOptions::default());
+    fill_data_drives(&mut cluster);
+    let mut previous_copies = list_copies(&mut cluster);
+    previous_copies.sort_by_key(|&(node, header)| (header, node));
+    // The oldest holder measures its copy, and then waits for the scans of the others.
+    for (node, _) in &previous_copies[1..] {
+        cluster.hosts[node.0 as usize].drives[1].inject_fault(Fault::Slowdown { factor: 50 });
+    }
+    let overwrite_count = cluster.observer.get_event_count(OVERWRITE_EVENT);
+    let task = call_node(&mut cluster, previous_copies[0].0, RefreshCopies);
+    cluster.run_for(Duration::from_secs(1));
+    create_links(&mut cluster, "later", 2 * LINK_COUNT);
+    assert_eq!(
+        cluster.observer.get_event_count(OVERWRITE_EVENT),
+        overwrite_count
+    );
+    let result = cluster.wait_for_task("the copy", task);
+    assert_eq!(
+        cluster.observer.get_event_count(OVERWRITE_EVENT),
+        overwrite_count + 1
+    );
+    assert!(
+        matches!(result, Err(Error::NoEmptyZone { .. })),
+        "{result:?}"
+    );
+    assert!(list_copies(&mut cluster).contains(&previous_copies[0]));
+}
+
 /// Expected failure, see journal/bugs/K831-metadata-copies-find-no-zone.md.
 #[test]
 #[should_panic(expected = "NoEmptyZone")]

@@ -214,6 +214,7 @@ impl File {
             offset,
             length_bytes,
             is_privilege_cleared: self.buffer.is_unprivileged(),
+            max_data_bytes: None,
         };
         let cloned = inode.mutate_data(request).await?;
         if cloned.length_bytes > 0 {

@@ -50,6 +50,10 @@ pub struct CloneRange {
     pub length_bytes: u64,
     /// Applies [`crate::file::clear_privilege_bits`] to the current mode.
     pub is_privilege_cleared: bool,
+    /// The quota that the leader holds for it. Fails with `WriteConflict` if the source has more data in the
+    /// range. Since protocol version 10.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_data_bytes: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use shinglefs_protocol::clone::{
     CloneFile, CloneRange, ClonedRange, CopySource, MAX_CLONED_EXTENT_COUNT,
 };
 use shinglefs_protocol::credit::Account;
-use shinglefs_protocol::file::{FileKind, clear_privilege_bits};
+use shinglefs_protocol::file::{Attributes, FileKind, clear_privilege_bits};
 use shinglefs_protocol::segment::Extent;
 use shinglefs_protocol::{FileError, InodeId};
 
@@ -19,6 +19,10 @@ use crate::transaction::{NewInode, Step};
 
 /// A range that ends early is a multiple of this, so that its continuation starts at a page.
 const ALIGNMENT_BYTES: u64 = 64 << 10;
+
+fn sum_lengths(extents: impl Iterator<Item = Extent>) -> u64 {
+    extents.map(|extent| u64::from(extent.length_bytes)).sum()
+}
 
 impl ShardState {
     pub(super) fn plan_cloned_inode(&self, change: &NamespaceChange, request: &CloneFile) -> Step {
@@ -115,6 +119,9 @@ impl ShardState {
                 extent.file_offset = extent.file_offset - start + offset;
                 Some(extent)
             }));
+            let is_held = (request.max_data_bytes)
+                .is_none_or(|bytes| sum_lengths(extents.iter().copied()) <= bytes);
+            check_condition(is_held, FileError::WriteConflict)?;
             self.inodes.charge_unlinked_file(inode);
             self.edit_extents().share_extents(inode, extents, range.end);
             // The holes of the source also supersede the buffered writes of an expired session.
@@ -131,17 +138,33 @@ impl ShardState {
         })
     }
 
+    /// Returns the bytes that `request` would share now, without the holes of its source.
+    pub fn count_cloned_bytes(&self, request: &CloneRange) -> u64 {
+        let start = request.source_offset;
+        let range = start..start.saturating_add(request.length_bytes);
+        let extents = (self.extents.list_extents(request.source, range.clone()))
+            .take(MAX_CLONED_EXTENT_COUNT);
+        sum_lengths(extents.filter_map(|extent| extent.clip_to_range(range.clone())))
+    }
+
     /// Returns an upper bound of the bytes that a clone in `action` adds to a quota on this shard.
     pub fn find_clone_charge(&self, action: &Action) -> Option<(Account, u64)> {
         let describe_charge = |source: &CopySource, tree| {
             let account = self.quota_table().get_account(source.permissions.uid, tree);
-            (source.attributes.inode.shard() == self.shard)
-                .then_some((account, source.attributes.allocated_bytes))
+            let Attributes {
+                inode,
+                allocated_bytes,
+                ..
+            } = source.attributes;
+            // A clone has no reservation. It fails if its source changes, so none turns into data before it.
+            let reserved_bytes = self.extents.reservations().get_inode_bytes(inode);
+            (inode.shard() == self.shard)
+                .then_some((account, allocated_bytes.saturating_sub(reserved_bytes)))
         };
         match action {
             Action::Mutate(_, Change::CloneRange(request)) => Some((
                 self.inodes.get_account(request.inode).ok()?,
-                request.length_bytes,
+                request.max_data_bytes.unwrap_or(request.length_bytes),
             )),
             Action::Mutate(_, Change::Namespace(change)) => match &change.operation {
                 Operation::Clone(request) => {

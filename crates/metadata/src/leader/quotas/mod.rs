@@ -17,6 +17,7 @@ use shinglefs_protocol::quota::{
     Amount, ChangeQuota, CorrectTrees, GetTreeQuotas, ListInodeTrees, Quota, QuotaKey, QuotaReport,
     RescanTrees, SynchronizeQuotas,
 };
+use shinglefs_protocol::version::PROTOCOL_VERSION_10;
 use shinglefs_protocol::{Error, InodeId, Result, ShardId, TreeId, define_queries};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -401,6 +402,15 @@ impl QuotaService {
         if !matches!(action, Action::Mutate(_, Change::CommitWrites(_)))
             && self.context.has_quotas()
         {
+            if let Action::Mutate(_, Change::CloneRange(request)) = &mut action
+                && self.context.cluster.get_map().active_protocol_version >= PROTOCOL_VERSION_10
+            {
+                request.max_data_bytes = Some(
+                    self.context
+                        .group
+                        .read(|state| state.count_cloned_bytes(request)),
+                );
+            }
             if let Some((account, bytes)) = self
                 .context
                 .group

@@ -169,14 +169,25 @@ impl Model {
             }
             12 => self.reserve_range(inode, range),
             5..=7 => {
-                let request = CloneRange {
+                let mut request = CloneRange {
                     source,
                     source_offset,
                     inode,
                     offset,
                     length_bytes: length_bytes.min(20),
                     is_privilege_cleared: false,
+                    max_data_bytes: None,
                 };
+                let source_range = source_offset..source_offset + request.length_bytes;
+                let data_bytes = self.files[&source].range(source_range).count() as u64;
+                assert_eq!(self.shard.state.count_cloned_bytes(&request), data_bytes);
+                if data_bytes > 0 {
+                    request.max_data_bytes = Some(data_bytes - 1);
+                    let result =
+                        (self.shard).mutate::<ClonedRange>(Change::CloneRange(request.clone()));
+                    assert_eq!(result.err(), Some(FileError::WriteConflict.into()));
+                }
+                request.max_data_bytes = step.is_multiple_of(2).then_some(data_bytes);
                 match self
                     .shard
                     .mutate::<ClonedRange>(Change::CloneRange(request))

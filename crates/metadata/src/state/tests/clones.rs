@@ -255,6 +255,9 @@ fn segments_count_each_shared_byte_once() {
         let mut shard = TestShard::new(ShardId::ROOT);
         shard.rules_version = RulesVersion::V8;
         shard.max_removed_extent_count = (seed % 2 == 0).then_some(4);
+        if seed % 4 == 0 {
+            shard.rules_version = RulesVersion::V8;
+        }
         let mut model = Model {
             reserved_offsets: BTreeSet::new(),
             lease: shard.create_segment(),

@@ -46,11 +46,14 @@ fn release_segment(shard: &mut TestShard, lease: SegmentLease, flushed_block_cou
 
 #[test]
 fn writes_holes_and_stale_relocations_match_byte_model() {
-    for seed in 0..40 {
+    for seed in 0..60 {
         println!("seed {seed}");
         let mut generator = ChaCha8Rng::seed_from_u64(seed);
         let mut shard = TestShard::new(ShardId::ROOT);
-        shard.max_removed_extent_count = (seed >= 20).then_some(1 + seed as u32 % 3);
+        shard.rules_version =
+            [RulesVersion::V7, RulesVersion::V8][usize::from(seed % 2 == 1 || seed >= 40)];
+        shard.max_removed_extent_count =
+            (seed >= 20).then_some(1 + seed as u32 % if seed < 50 { 3 } else { 30 });
         let mut files =
             BTreeMap::from(["a", "b"].map(|name| (shard.create_file(name), ByteMap::new())));
         let mut lease = shard.create_segment();
@@ -58,9 +61,10 @@ fn writes_holes_and_stale_relocations_match_byte_model() {
         for step in 0..500 {
             let inode = *files.keys().nth(generator.random_range(0..2)).unwrap();
             let bytes = files.get_mut(&inode).unwrap();
+            let max_length = if seed >= 40 && step % 8 == 0 { 400 } else { 30 };
             let (offset, length) = (
                 generator.random_range(0..1000),
-                generator.random_range(1..30),
+                generator.random_range(1..max_length),
             );
             let mut extent = build_extent(lease.segment, step % 2, offset, length);
             extent.stripe_offset = offset as u32;
@@ -494,9 +498,8 @@ fn overwrite_of_many_extents_equals_their_single_removals_and_takes_less_time() 
     assert!(bulk * 2 < single);
 }
 
-/// Expected failure, see journal/bugs/K24-long-steps-on-many-extents.md.
+/// K24.
 #[test]
-#[should_panic(expected = "exceeds removal_budget")]
 fn overwrite_removes_no_more_extents_than_its_budget() {
     const REMOVAL_BUDGET: usize = 100;
     let mut shard = TestShard::new(ShardId::ROOT);
@@ -508,7 +511,7 @@ fn overwrite_removes_no_more_extents_than_its_budget() {
             .map_extent(inode, build_extent(segment, 0, offset, 3));
     }
     let old_count = shard.state.extents.count_extents();
-    shard.state.removal_budget = REMOVAL_BUDGET;
+    (shard.state.rules_version, shard.state.removal_budget) = (RulesVersion::V8, REMOVAL_BUDGET);
     shard
         .state
         .edit_extents()
@@ -518,4 +521,34 @@ fn overwrite_removes_no_more_extents_than_its_budget() {
         removed_count <= REMOVAL_BUDGET,
         "removed_count={removed_count} exceeds removal_budget={REMOVAL_BUDGET}"
     );
+}
+
+/// K24.
+#[test]
+fn overwrite_of_a_whole_file_keeps_the_earlier_extents_of_its_commit() {
+    let mut shard = TestShard::new(ShardId::ROOT);
+    (shard.rules_version, shard.max_removed_extent_count) = (RulesVersion::V8, Some(3));
+    let (inode, lease) = (shard.create_file("a"), shard.create_segment());
+    for offset in (0..40).step_by(4) {
+        let extent = build_extent(lease.segment, 0, offset, 3);
+        shard.commit_extent(lease, inode, extent, false).unwrap();
+    }
+    let [tail, head] =
+        [(1, 50), (2, 0)].map(|(block, offset)| build_extent(lease.segment, block, offset, 40));
+    let mut update = shard.build_update(inode, tail, false);
+    update.extents.push(head);
+    let request = CommitWrites {
+        shard: ShardId::ROOT,
+        leases: vec![lease],
+        updates: vec![update],
+    };
+    let results = shard.mutate::<Vec<Result<Attributes, FileError>>>(Change::CommitWrites(request));
+    assert_eq!(results.unwrap()[0].unwrap().allocated_bytes, 80);
+    while shard.state.extents.has_discarded_extents() {
+        shard.check_invariants();
+        let extents = Vec::from_iter(shard.state.extents.list_extents(inode, 20..60));
+        assert_eq!(extents, [head, tail]);
+        shard.delete_orphans();
+    }
+    assert_eq!(shard.state.extents.count_extents(), 2);
 }

@@ -350,7 +350,8 @@ impl TestShard {
         let rows = state.extents.clone().into_rows();
         for ((inode, offset), location) in rows.extents.iter_from(Default::default()) {
             if let Some(range) = rows.discarded_ranges.find_range(inode, offset) {
-                assert!(location.to_extent(offset).end_offset() <= range.end);
+                let end_offset = location.to_extent(offset).end_offset();
+                assert!(end_offset <= range.end || state.rules_version >= RulesVersion::V8);
                 *live_bytes.entry(location.stripe.segment).or_default() +=
                     u64::from(location.length_bytes);
                 extent_count += 1;

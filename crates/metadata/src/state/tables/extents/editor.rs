@@ -18,6 +18,8 @@ use crate::state::tables::segments::SegmentTable;
 
 /// From this many consecutive extents on, they are removed page by page.
 const MIN_BULK_REMOVAL_COUNT: usize = 16;
+/// An overwrite removes this many extents at once even without a budget, because a discard clips as many.
+const MAX_UNBUDGETED_REMOVAL_COUNT: usize = 2;
 
 /// Changes the extents, and the tables that must stay in step with them.
 pub struct ExtentEditor<'a> {
@@ -44,6 +46,9 @@ impl ExtentEditor<'_> {
             stripe,
             ..
         } = extent;
+        if self.rules_version >= RulesVersion::V8 {
+            self.free_discarded_offset(inode, file_offset);
+        }
         let mut location = ExtentLocation::from(extent);
         if self.rules_version >= RulesVersion::V5 {
             location.origin = origin;
@@ -55,6 +60,47 @@ impl ExtentEditor<'_> {
         self.segments.account_extent(extent, 1);
         totals.allocated_bytes += i64::from(length_bytes);
         totals.extent_count += 1;
+    }
+
+    /// Lets a live extent start at `offset`, above the dead extents of a discarded range.
+    fn free_discarded_offset(&mut self, inode: InodeId, offset: u64) {
+        if self
+            .table
+            .discarded_ranges
+            .find_range(inode, offset)
+            .is_some()
+        {
+            let dead_extent = self
+                .table
+                .list_starting_extents(inode, offset..offset + 1)
+                .next();
+            if let Some(extent) = dead_extent {
+                self.remove_extent(inode, extent, &mut TotalsChange::default());
+            }
+            (self.table.discarded_ranges).remove_range(inode, offset..offset + 1);
+        }
+    }
+
+    /// Returns up to `max_count` of the extents that [`Self::clip_extents`] removes.
+    fn list_clipped_extents(
+        &self,
+        inode: InodeId,
+        range: Range<u64>,
+        max_count: usize,
+    ) -> Vec<Extent> {
+        match self.rules_version >= RulesVersion::V8 {
+            true => Vec::from_iter(self.table.list_extents(inode, range).take(max_count)),
+            false => Vec::from_iter(self.table.list_stored_extents(inode, range).take(max_count)),
+        }
+    }
+
+    /// Whether [`Self::remove_extents`] can remove the result of [`Self::list_clipped_extents`].
+    fn allows_bulk_removal(&self, inode: InodeId, range: Range<u64>) -> bool {
+        match self.rules_version >= RulesVersion::V8 {
+            true => self.table.discarded_ranges.list_gaps(inode, range.clone()) == [range],
+            // The pages of a snapshot differ from those after single removals.
+            false => self.rules_version >= RulesVersion::V4,
+        }
     }
 
     fn remove_extent(&mut self, inode: InodeId, extent: Extent, totals: &mut TotalsChange) {
@@ -120,13 +166,21 @@ impl ExtentEditor<'_> {
     }
 
     fn clip_extents(&mut self, inode: InodeId, range: Range<u64>) -> TotalsChange {
+        let overlapping = self.list_clipped_extents(inode, range.clone(), usize::MAX);
+        self.clip_listed_extents(inode, range, overlapping)
+    }
+
+    /// `overlapping` is the whole result of [`Self::list_clipped_extents`].
+    fn clip_listed_extents(
+        &mut self,
+        inode: InodeId,
+        range: Range<u64>,
+        mut overlapping: Vec<Extent>,
+    ) -> TotalsChange {
         let mut totals = TotalsChange::default();
-        let mut overlapping: Vec<_> = self
-            .table
-            .list_stored_extents(inode, range.clone())
-            .collect();
-        // The pages of a snapshot differ from those after single removals.
-        if overlapping.len() >= MIN_BULK_REMOVAL_COUNT && self.rules_version >= RulesVersion::V4 {
+        if overlapping.len() >= MIN_BULK_REMOVAL_COUNT
+            && self.allows_bulk_removal(inode, range.clone())
+        {
             let inner_indexes = 1..overlapping.len() - 1;
             self.remove_extents(inode, &overlapping[inner_indexes.clone()], &mut totals);
             overlapping.drain(inner_indexes);
@@ -156,18 +210,38 @@ impl ExtentEditor<'_> {
     /// Turns `range` into a hole.
     pub fn unmap_range(&mut self, inode: InodeId, range: Range<u64>) {
         (self.table.overwrite_reservations).remove_range(inode, range.clone());
-        let extents = self.table.list_stored_extents(inode, range.clone());
-        let count = extents.take(self.removal_budget.saturating_add(1)).count();
+        let max_count = self.removal_budget.saturating_add(1);
+        let count = self
+            .list_clipped_extents(inode, range.clone(), max_count)
+            .len();
         if count > *self.removal_budget {
-            return self.discard_range(inode, range);
+            return self.discard_range(inode, range, true);
         }
         *self.removal_budget -= count;
         let totals = self.clip_extents(inode, range);
         self.update_totals(inode, totals);
     }
 
+    /// Prepares `range` for a new extent. From rules `V8` on, it discards what exceeds the budget (K24).
+    fn clip_replaced_extents(&mut self, inode: InodeId, range: Range<u64>) -> TotalsChange {
+        if self.rules_version < RulesVersion::V8 {
+            let totals = self.clip_extents(inode, range.clone());
+            self.table.discarded_ranges.remove_range(inode, range);
+            return totals;
+        }
+        let max_count = MAX_UNBUDGETED_REMOVAL_COUNT.max(*self.removal_budget);
+        let extents = self.list_clipped_extents(inode, range.clone(), max_count.saturating_add(1));
+        if extents.len() > max_count {
+            // The size lacks the earlier extents of this commit, so it does not show that none remains.
+            self.discard_range(inode, range, false);
+            return TotalsChange::default();
+        }
+        *self.removal_budget -= extents.len().saturating_sub(MAX_UNBUDGETED_REMOVAL_COUNT);
+        self.clip_listed_extents(inode, range, extents)
+    }
+
     /// Hides the extents of `range`. It reads their lengths only if the file keeps others.
-    fn discard_range(&mut self, inode: InodeId, range: Range<u64>) {
+    fn discard_range(&mut self, inode: InodeId, range: Range<u64>, is_size_current: bool) {
         for offset in [range.start, range.end - 1] {
             let totals = self.clip_extents(inode, offset..offset + 1);
             self.update_totals(inode, totals);
@@ -177,7 +251,7 @@ impl ExtentEditor<'_> {
             .get_inode(inode)
             .expect("the inode was validated");
         let mut totals = TotalsChange::default();
-        if range.start == 0 && range.end >= file.size_bytes {
+        if is_size_current && range.start == 0 && range.end >= file.size_bytes {
             let reserved_bytes = self.table.reservations.get_inode_bytes(inode);
             totals.allocated_bytes -= (file.allocated_bytes - reserved_bytes) as i64;
             totals.extent_count -= file.extent_count as i32;
@@ -194,7 +268,7 @@ impl ExtentEditor<'_> {
         while *self.removal_budget > 0
             && let Some((inode, range)) = self.table.discarded_ranges.find_first_range()
         {
-            let extents = self.table.list_stored_extents(inode, range.clone());
+            let extents = self.table.list_starting_extents(inode, range.clone());
             let extents = Vec::from_iter(extents.take(*self.removal_budget));
             if extents.len() < *self.removal_budget {
                 self.table.discarded_ranges.remove_range(inode, range);
@@ -254,8 +328,7 @@ impl ExtentEditor<'_> {
     /// It uses up no reservation, because a relocation is no write.
     fn replace_extents(&mut self, inode: InodeId, mut extent: Extent, mut origin: ExtentOrigin) {
         let range = extent.file_offset..extent.end_offset();
-        let mut totals = self.clip_extents(inode, range.clone());
-        self.table.discarded_ranges.remove_range(inode, range);
+        let mut totals = self.clip_replaced_extents(inode, range);
         if let Some(previous) = self.table.find_previous_extent(inode, extent.file_offset)
             && let Some(merged) = previous.merge_adjacent(&extent)
             && self

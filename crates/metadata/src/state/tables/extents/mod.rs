@@ -1,8 +1,9 @@
 //! The extent maps of all files.
 //!
-//! Invariants: a file's extents do not overlap. Only `insert_extent`, `remove_extent` and `remove_extents`
+//! Invariants: a file's live extents do not overlap. Only `insert_extent`, `remove_extent` and `remove_extents`
 //! change them, and all keep the segment index, live bytes and a `TotalsChange` for the inode in step (I5).
-//! An extent is wholly inside or outside a discarded range. One inside counts only for its segment.
+//! An extent is dead if it starts in a discarded range, and then counts only for its segment. Before rules
+//! `V8` it is wholly inside that range, and overlaps no other.
 
 pub mod editor;
 
@@ -32,7 +33,7 @@ struct TotalsChange {
 pub struct ExtentTable {
     /// By inode and file offset.
     extents: ExtentMap,
-    /// The ranges whose extents are dead, but too many for one command to remove.
+    /// The ranges in which the extents start that are dead, but too many for one command to remove.
     discarded_ranges: InodeRanges,
     reservations: Reservations,
     /// The ranges that a clone shared at their `fallocate`. Replacing them frees nothing.
@@ -92,24 +93,50 @@ impl ExtentTable {
         (owner == inode).then(|| location.to_extent(file_offset))
     }
 
+    /// Returns the live extent of `inode` that starts before `offset` and contains it.
+    fn find_crossing_extent(&self, inode: InodeId, offset: u64) -> Option<Extent> {
+        let mut end_offset = offset;
+        loop {
+            let extent = self.find_previous_extent(inode, end_offset.checked_sub(1)?)?;
+            match self.discarded_ranges.find_range(inode, extent.file_offset) {
+                Some(discarded) => end_offset = discarded.start,
+                None => return (extent.end_offset() > offset).then_some(extent),
+            }
+        }
+    }
+
     /// Iterates over the whole extents of `inode` that overlap `range`.
     pub fn list_extents(&self, inode: InodeId, range: Range<u64>) -> impl Iterator<Item = Extent> {
-        let mut extents = self.list_stored_extents(inode, range.clone());
-        std::iter::from_fn(move || {
+        let first_extent = (self.find_crossing_extent(inode, range.start))
+            .filter(|extent| extent.file_offset < range.end);
+        let mut extents = self.list_starting_extents(inode, range.clone());
+        first_extent.into_iter().chain(std::iter::from_fn(move || {
             loop {
                 let extent = extents.next()?;
                 match self.discarded_ranges.find_range(inode, extent.file_offset) {
                     None => return Some(extent),
                     Some(discarded) if discarded.end >= range.end => return None,
                     Some(discarded) => {
-                        extents = self.list_stored_extents(inode, discarded.end..range.end)
+                        extents = self.list_starting_extents(inode, discarded.end..range.end)
                     }
                 }
             }
-        })
+        }))
     }
 
-    /// Also lists the discarded extents.
+    /// Lists the live and the dead extents that start in `range`.
+    fn list_starting_extents(
+        &self,
+        inode: InodeId,
+        range: Range<u64>,
+    ) -> impl Iterator<Item = Extent> + use<'_> {
+        self.extents
+            .iter_from((inode, range.start))
+            .take_while(move |(key, _)| *key < (inode, range.end))
+            .map(|((_, file_offset), location)| location.to_extent(file_offset))
+    }
+
+    /// Like [`Self::list_extents`], with the dead ones. Only for the rules before `V8`.
     fn list_stored_extents(
         &self,
         inode: InodeId,
@@ -119,10 +146,7 @@ impl ExtentTable {
             .find_previous_extent(inode, range.start)
             .filter(|extent| extent.end_offset() > range.start)
             .map_or(range.start, |extent| extent.file_offset);
-        self.extents
-            .iter_from((inode, start))
-            .take_while(move |(key, _)| *key < (inode, range.end))
-            .map(|((_, file_offset), location)| location.to_extent(file_offset))
+        self.list_starting_extents(inode, start..range.end)
     }
 
     /// `extent` must be a whole stored extent of `inode`.

@@ -240,9 +240,9 @@ impl CopyKeeper {
                     !is_superseded(header, &headers)
                         && !self.is_superseded_on_holders(header, map).await
                 }
-                // The next attempt reuses its zones.
+                // A holder without a complete copy retries soon, and reuses these zones.
                 None => copy.find_part_header().is_some_and(|header| {
-                    !is_superseded(header, &headers)
+                    headers.iter().all(|other| other.group != header.group)
                         && list_holders(map, header.group).contains(&self.node)
                 }),
             };

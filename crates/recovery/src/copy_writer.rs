@@ -7,8 +7,8 @@
 //! - A complete copy is overwritten only if its successor fits, another holder has a more recent one,
 //!   and no other holder overwrites its own. The successor has all its other zones before it takes the
 //!   first of those. Before protocol version 10, other overwrites and the successor's length are not known.
-//! - A failed attempt keeps its zones for the next one, so a copy that does not fit collects the zones
-//!   that become empty. It returns what it has taken from the node's reserve.
+//! - A copy that does not fit keeps no zone (K862). After another failure, a holder without a complete copy
+//!   keeps the attempt's zones for its retry, because they may be the predecessor's.
 //! - A copy takes zones of the cleaner's reserve only if its predecessor returns as many.
 
 use std::sync::Arc;
@@ -77,7 +77,6 @@ impl CopyWriter {
     /// Stores a new copy of `group`. The caller deletes what it supersedes.
     pub async fn copy_group(&self, group: GroupId) -> Result<()> {
         let zones = self.store.list_group_zones(group).await?;
-        let initial_count = zones.count_zones();
         // The predecessor's zones refill the reserve. Without one, the trash and the cleaner do,
         // unless the cluster is full.
         let available_bytes = (self.store.cluster.get_usage()).get_reported_available_bytes();
@@ -96,8 +95,10 @@ impl CopyWriter {
             }
             result => result.map(drop),
         };
-        if result.is_err() {
-            self.refill_reserve(group, initial_count).await?;
+        if let Err(Error::NoEmptyZone { .. }) = result {
+            for zone in self.store.list_group_zones(group).await?.incomplete_zones {
+                zone.reset_zone().await?;
+            }
         }
         result
     }
@@ -167,10 +168,6 @@ impl CopyWriter {
         *self.overwritten_group.lock() = Some(group);
         let _guard = OverwriteGuard(self);
         if !self.can_overwrite_copy(header).await {
-            // A later attempt needs only the predecessor's zones.
-            for zone in reused_zones {
-                zone.reset_zone().await?;
-            }
             return Ok(false);
         }
         let (zone_count, frames) = self.download_successor(group, zone_count).await?;
@@ -222,18 +219,5 @@ impl CopyWriter {
             }
         }
         has_successor
-    }
-
-    /// After a failure, returns the zones that `group` has beyond `initial_count`, as far as the node's
-    /// reserve lacks them.
-    async fn refill_reserve(&self, group: GroupId, initial_count: usize) -> Result<()> {
-        let zones = self.store.list_group_zones(group).await?;
-        let spare_count: i64 = (self.store.list_spare_counts(AllocationClass::Foreground)).sum();
-        let added_count = zones.count_zones().saturating_sub(initial_count);
-        let returned_count = added_count.min((-spare_count).max(0) as usize);
-        for zone in zones.incomplete_zones.iter().take(returned_count) {
-            zone.reset_zone().await?;
-        }
-        Ok(())
     }
 }

@@ -159,31 +159,21 @@ fn command_replaces_all_copies_of_a_full_cluster_and_two_always_remain() {
 }
 
 #[test]
-fn copy_that_has_outgrown_a_full_node_keeps_its_predecessor_and_gets_the_next_zones() {
+fn copy_that_has_outgrown_a_full_node_keeps_its_predecessor_until_deletions_free_its_zones() {
     let mut cluster = start_periodic_cluster(3);
     let file_count = fill_data_drives(&mut cluster);
-    // No copy is due for half a period then, so none is measured before the growth and written after it.
-    assert_eq!(replace_copies(&mut cluster), Ok(Vec::new()));
     create_links(&mut cluster, "later", 2 * LINK_COUNT);
     cluster.run_for(2 * COPY_PERIOD);
     let previous_copies = list_copies(&mut cluster);
     assert_eq!(previous_copies.len(), 3);
-    // Each deletion frees fewer zones than a copy lacks, and a writer asks for them again.
-    for index in 0..file_count / 2 {
-        cluster.run_on_client(0, async move |client| {
+    cluster.run_on_client(0, async move |client| {
+        for index in 0..file_count / 2 {
             let path = create_path(InodeId::ROOT, format!("data-{index}"));
             remove_path(&client, &path, false).await.unwrap();
-        });
-        cluster.run_on_admin(async |auditor| purge_trash(&auditor.cluster).await.unwrap());
-        cluster.run_for(COPY_PERIOD * 3 / 2);
-        cluster.run_on_client(0, async move |client| {
-            let path = create_path(InodeId::ROOT, format!("data-{index}"));
-            match write_file(&client, &path, &vec![2; 1 << 20]).await {
-                Err(Error::File(FileError::NoSpace)) => {}
-                result => result.unwrap(),
-            }
-        });
-    }
+        }
+    });
+    cluster.run_on_admin(async |auditor| purge_trash(&auditor.cluster).await.unwrap());
+    cluster.run_for(3 * COPY_PERIOD);
     assert_copies_replaced(&mut cluster, &previous_copies);
 }
 

@@ -29,6 +29,6 @@ The first test found three copies with equal headers, none of which was more rec
 
 ## A copy that does not fit
 
-An incomplete copy was deleted at once, and writers took its zones before the next retry. It now stays, and the next attempt overwrites it. Its zones are counted like those of any copy, and survive a restart, so the claim needs no table.
+An incomplete copy is deleted at once, so writers can take its zones before the next retry. 36f77703 kept it instead, and each retry added the zones that had become empty. That completed a grown copy between deletions and rewrites, but one that could never fit took all free space of its holders ([K862](bugs/K862-oversized-copy-keeps-free-space.md)). It was undone.
 
 Not built: reserving zones for the growth of the metadata on a full cluster. A shard may grow to its memory cap without any data, so each possible holder would keep that much empty.

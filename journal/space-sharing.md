@@ -89,6 +89,7 @@ So the headroom needs version 10. The command of the first table, one run each:
 |---|---|---|
 | `--fill 84` | **4.4**, 3.3, 1.9, 0.91, 1.0, 2.3, 1.4, 0.88 | 0.6 |
 | `--fill 78` | 1.9, 1.5, **6.2**, 0.88, 1.1, 4.1, 1.6, 1.4 | 1.5 |
+| `--fill 78` on 3a18b5bd, which holds the grants | 1.9, 2.5, **5.1**, 1.2, and four of 0.77 to 1.5 | 1.2 |
 
 ## Failed attempts at K550
 

@@ -24,21 +24,27 @@ The conversion of staged files was not changed, because the overload did not rec
 After a fill of 300,000 files on one shard, the cleaner converted the last 180,000 beside 500 creates a second. The slowest create took 90 ms
 (one run of `bench metadata` with a development build, without drive timing). [metadata-scale.md](../metadata-scale.md#one-shards-size) has the latencies during a conversion of 16 million files.
 
-## Failed attempts
+## Discarded extents below an overwrite
 
-Two designs for the overwrite were rejected on paper. Discarded extents cannot stay below the new one, because the extent map and the segment index have
-one item per file offset. Several commands would show readers a part of a write, and a crash would leave it.
+This was first rejected on paper, because the extent map and the segment index have one item for each file offset, and a second layer would be a new stored form. But only the first offset of the new extent must be free.
 
-## Why it stays open
+From rules `V8` on, an extent is dead if it *starts* in a discarded range. An overwrite of more than the command's budget of 4,096 extents discards its range like a hole, and takes its own first offset out of it. Later commands remove the dead ones. A search for the extent that covers an offset skips each discarded range in one step.
 
-A bounded overwrite needs a second layer in the extent map and in the segment index, which every read, the cleaner and snapshots would have to merge. That is a new stored format and a new rules version.
-An extent is at most one stripe of 64 MiB, so one that covers a million others needs their mean to be 64 bytes. With extents of 4 KiB it covers 16,384, which takes about 1.5 ms by the figure above, for each stripe of a commit.
-No data or answer is affected.
+| An overwrite of a million extents | Shortest of 20 runs, development build |
+|---|---|
+| Rules `V7` | 95 ms |
+| Rules `V8` | 4.2 ms |
+
+The rest is the sum of their lengths for the file's totals, as in a truncation. The shortcut for a discard of a whole file does not apply, because the size does not yet include the commit's earlier extents.
+
+Several commands for one overwrite were rejected: readers would see a part of a write, and a crash would leave it.
 
 ## Cost
 
-None.
+The dead extents keep their memory and their segments' bytes until they are removed.
 
 ## Tests
 
-`partial_truncation_takes_less_time_than_listing_its_extents` and `overwrite_of_many_extents_equals_their_single_removals_and_takes_less_time`. The model test of extents and the stored logs check the totals.
+`partial_truncation_takes_less_time_than_listing_its_extents` and `overwrite_of_many_extents_equals_their_single_removals_and_takes_less_time`. `overwrite_removes_no_more_extents_than_its_budget` was the expected failure, and now passes. `overwrite_of_a_whole_file_keeps_the_earlier_extents_of_its_commit` covers the shortcut.
+
+The model tests of extents and of clones run both rules with small budgets, and the stored logs check the totals.

@@ -16,10 +16,7 @@ The model does not scale metadata. In the deployment, a full shard needs at most
 
 ## Fix
 
-A copy no longer needs its own size in empty zones. [copy-space.md](../copy-space.md) has the options.
-
-- If it does not fit beside its predecessor, it borrows the cleaner's reserve, or else overwrites the predecessor while the other holders keep theirs.
-- A first or a larger copy that still does not fit keeps the zones that it got, outside the node's reserve, and each retry adds those that have become empty.
+A copy no longer needs its own size in empty zones. If it does not fit beside its predecessor, it borrows the cleaner's reserve, or else overwrites the predecessor while the other holders keep theirs. [copy-space.md](../copy-space.md) has the options.
 
 ## Cost
 
@@ -27,8 +24,8 @@ Such a copy is downloaded twice, because the first download measures it. During 
 
 ## What remains
 
-Nothing frees zones for a copy. On a full cluster, one that has grown by more than the reserve of rebuilds waits for a deletion. On an idle cluster, a first copy that exceeds its node's empty zones waits for writes, which make the cleaner run.
+Nothing frees zones for a copy. A first one, or the growth since the last, must fit its node's empty zones. Letting the retries collect them was built, and stopped writes and rebuilds ([K862](K862-oversized-copy-keeps-free-space.md)).
 
 ## Tests
 
-The simulator's `metadata_copies`. Without the fix, `full_holders_replace_their_copies_periodically_and_one_at_a_time` and `copy_that_has_outgrown_a_full_node_keeps_its_predecessor_and_gets_the_next_zones` fail. `copies_grow_on_a_full_cluster` is the expected failure for the rest. The fix has not run at full size.
+The simulator's `metadata_copies`. Without the fix, `full_holders_replace_their_copies_periodically_and_one_at_a_time` fails. `copies_grow_on_a_full_cluster` is the expected failure for the rest. The fix has not run at full size.

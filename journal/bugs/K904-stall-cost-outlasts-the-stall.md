@@ -28,4 +28,4 @@ None.
 
 `grants_resume_when_the_drives_report_their_usual_cost_again` draws the costs, the drives and the backlogs, and fails without the fix.
 
-Three scenarios were tried and not kept, because none of 11 runs failed without the fix. With all drives stalled, the grants must fall into a fraction of a second. With two of three stalled, a further segment on the recovered drives serves the writer.
+The finder's script stayed pending in three of six runs before the fix, and in none of six after it. Three scenarios were tried and not kept, because none of their 11 runs failed without the fix. With all drives stalled, the grants must fall into a fraction of a second. With two of three stalled, a further segment on the recovered drives serves the writer.

@@ -109,4 +109,5 @@ None meets T16, and one seed does not show that the first two gain anything. Non
 - A job's first checkpoint has no headroom unless its user has written in the last hour, and a shard's new leader forgets that shard's paced bytes.
 - A competitor that pauses before each segment counts as paced, and then only takes turns.
 - The bytes that a mount accepts before its first throttled grant, at most its buffer, take from the headroom.
+- Stores to a mapping are not throttled ([K863](bugs/K863-write-backs-wait-for-admission.md)).
 - A write that waits for admission holds its range lease, so another mount's access to those bytes waits with it.

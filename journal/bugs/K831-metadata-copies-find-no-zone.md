@@ -20,7 +20,7 @@ A copy no longer needs its own size in empty zones. If it does not fit beside it
 
 ## Cost
 
-Such a copy is downloaded twice, because the first download measures it. During an overwrite, the group has two complete copies. Before protocol version 10, two holders can overwrite at once, and only the most recent copy is certain to remain.
+Such a copy is downloaded twice, because the first download measures it. During an overwrite, the group has one complete copy less. Before protocol version 10, two holders can overwrite at once, and only the most recent copy is certain to remain.
 
 ## What remains
 

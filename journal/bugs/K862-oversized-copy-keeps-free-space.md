@@ -6,7 +6,7 @@ An independent model-run review of the fix of [K831](K831-metadata-copies-find-n
 
 ## Symptom
 
-On ten nodes at 60%, one failed `metadata copy` left none of 71 MiB available. On eleven, 17 of 19 segments stayed degraded after a drive had failed.
+On ten nodes at 60%, one failed `metadata copy` left none of 71 MiB available. On eleven, 17 of 19 segments stayed degraded after a drive had failed. `scrub --wait` took the incomplete copies for damaged ones, and failed.
 
 ## Cause
 
@@ -22,4 +22,4 @@ A first or a grown copy needs its missing zones at one time, which K831 lists as
 
 ## Tests
 
-`recovery/oversized_copy_leaves_free_space`.
+`recovery/oversized_copy_leaves_free_space` fails without the fix. The finder's scripts for the rebuild and the scrub pass with it.

@@ -500,11 +500,16 @@ impl File {
             let attributes = Box::pin(self.inode.client.get_attributes(self.inode.id)).await?;
             self.check_write(WritePosition::At(attributes.size_bytes), length_bytes)?;
         }
+        let writer = self.inode.client.state.pipeline.writer();
+        writer
+            .admit_write(self.inode.id.shard(), length_bytes)
+            .await;
         self.admit_call(position, length_bytes).await?;
         self.inode.take_credit(position, length_bytes).await
     }
 
-    /// Does the same for the `parts` of a write-back.
+    /// Does the same for the `parts` of a write-back. Those need no admission, because the kernel has accepted
+    /// them, and names root as their user (K863).
     pub(crate) async fn prepare_stores(
         &self,
         offset: u64,
@@ -516,7 +521,7 @@ impl File {
         self.inode.take_store_credit(parts).await
     }
 
-    /// Waits for the rate limit, and for the admission of a sustained writer. Fails if a lock has been lost.
+    /// Waits for the rate limit. Fails if a lock has been lost.
     async fn admit_call(&self, position: WritePosition, length_bytes: u64) -> Result<()> {
         self.inode.client.balance_buffers();
         self.check_write(position, length_bytes)?;
@@ -524,10 +529,6 @@ impl File {
             .client
             .rate_limiter()
             .admit_call(length_bytes)
-            .await;
-        let writer = self.inode.client.state.pipeline.writer();
-        writer
-            .admit_write(self.inode.id.shard(), length_bytes)
             .await;
         self.inode.confirm_locks().await
     }

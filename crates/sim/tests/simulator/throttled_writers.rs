@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use shinglefs_client::{Access, Client, File, WritePosition};
+use shinglefs_client::{Access, ChangeKind, Client, File, PAGE_BYTES, WritePosition};
 use shinglefs_protocol::InodeId;
 use shinglefs_protocol::share::Requester;
 use shinglefs_rpc::run_for_requester;
@@ -111,6 +111,21 @@ fn throttle_delays_writes_and_neither_their_flush_nor_another_user_of_the_mount(
         );
     }
     assert!(cluster.observer.get_event_count("AdmitStripe") > 0);
+
+    // K863: each write-back names the same user, whoever has stored its bytes.
+    for index in 0..MOUNT_COUNT {
+        let write_back = move |client: Client| async move {
+            let inode = describe_inode(&create_path(InodeId::ROOT, format!("mapped-{index}")));
+            let file = client.create_file(inode, Access::ReadWrite).await.unwrap();
+            let (page, range) = ([4; PAGE_BYTES], 0..PAGE_BYTES as u64);
+            file.change_range(0, range.end, false, true).await.unwrap();
+            file.fill_pages(range.clone(), || u64::MAX).await.unwrap();
+            let change = file.begin_change(ChangeKind::WriteBack, range);
+            let write = run_for_requester(COMPETITOR, file.write_pages(&change, 0, &page));
+            timeout(MAX_CALL_DURATION, write).await.unwrap();
+        };
+        cluster.run_on_client(index, write_back);
+    }
 
     // The upgrade of a mount ends the writes that wait.
     let file = files[0].clone();

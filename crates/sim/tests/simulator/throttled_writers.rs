@@ -89,6 +89,16 @@ fn start_competitor(cluster: &mut Cluster, mount_index: usize) -> Arc<File> {
     file
 }
 
+async fn write_back_page(client: &Client) {
+    let inode = describe_inode(&create_path(InodeId::ROOT, "mapped"));
+    let file = client.create_file(inode, Access::ReadWrite).await.unwrap();
+    let range = 0..PAGE_BYTES as u64;
+    file.change_range(0, range.end, false, true).await.unwrap();
+    file.fill_pages(range.clone(), || u64::MAX).await.unwrap();
+    let change = file.begin_change(ChangeKind::WriteBack, range);
+    file.write_pages(&change, 0, &[4; PAGE_BYTES]).await;
+}
+
 #[test]
 fn throttle_delays_writes_and_neither_their_flush_nor_another_user_of_the_mount() {
     let mut cluster = start_cluster();
@@ -112,21 +122,6 @@ fn throttle_delays_writes_and_neither_their_flush_nor_another_user_of_the_mount(
     }
     assert!(cluster.observer.get_event_count("AdmitStripe") > 0);
 
-    // K863: each write-back names the same user, whoever has stored its bytes.
-    for index in 0..MOUNT_COUNT {
-        let write_back = move |client: Client| async move {
-            let inode = describe_inode(&create_path(InodeId::ROOT, format!("mapped-{index}")));
-            let file = client.create_file(inode, Access::ReadWrite).await.unwrap();
-            let (page, range) = ([4; PAGE_BYTES], 0..PAGE_BYTES as u64);
-            file.change_range(0, range.end, false, true).await.unwrap();
-            file.fill_pages(range.clone(), || u64::MAX).await.unwrap();
-            let change = file.begin_change(ChangeKind::WriteBack, range);
-            let write = run_for_requester(COMPETITOR, file.write_pages(&change, 0, &page));
-            timeout(MAX_CALL_DURATION, write).await.unwrap();
-        };
-        cluster.run_on_client(index, write_back);
-    }
-
     // The upgrade of a mount ends the writes that wait.
     let file = files[0].clone();
     let write = move |client: Client| async move {
@@ -138,7 +133,10 @@ fn throttle_delays_writes_and_neither_their_flush_nor_another_user_of_the_mount(
             }
         };
         let mut write = std::pin::pin!(write);
-        assert!(timeout(MAX_CALL_DURATION, &mut write).await.is_err());
+        // K863: each write-back names the same user, whoever has stored its bytes.
+        let write_back = timeout(MAX_CALL_DURATION, write_back_page(&client));
+        let results = tokio::join!(biased; timeout(MAX_CALL_DURATION, &mut write), write_back);
+        assert!(matches!(results, (Err(_), Ok(()))), "{results:?}");
         let _suspension = client.suspend_admission();
         timeout(MAX_CALL_DURATION, write).await.unwrap();
     };

@@ -114,7 +114,7 @@ It finds a counterexample without the confirmation, without the marks, without t
 
 ### The remainder
 
-Let the cluster have five nodes, and 3 and 4 be down, so that 0, 1 and 2 must commit a change alone. Then the power fails. *All* drives of 0 and 1 return to their state before the change, and node 2 stays down.
+Let nodes 3 and 4 be down, so that 0, 1 and 2 must commit a change alone. Then the power fails. *All* drives of 0 and 1 return to their state before the change, and node 2 stays down.
 Compare a run in which the power fails just before the change, and destroys node 2. That is one failure, and must recover unaided.
 Nodes 0, 1, 3 and 4 have identical drives and empty memory in both runs, and hear nothing from node 2. So every protocol does the same in both, and loses the change in the first, which has three failures.
 The same argument covers one such node beside two blank ones. A node whose data drives have no empty zone or do not work can leave no trace there either. Refusing its commits would stop deletions on a full cluster with two failures.
@@ -160,36 +160,6 @@ A delegation's first commit still waits for the data drives. In the last row's l
 
 `rejoin/delegation_model.rs` checks the poll with delegates and three faults. A seeded test of `Confirmer` delivers marks late and out of order across changes of leader, and fails with each of four mutations of its rules. The simulator's `commit_delegates` tests cover old drives beside late, blank and dead delegates.
 
-## A fourth copy
-
-Beside two silent voters, the rule assumed that a rebooted node had returned with old copies of all its drives, so two failures and a reboot stopped a group ([K686](bugs/K686-reboot-beside-two-down-voters.md)). Three voters cannot tell those runs apart, but a fourth node can.
-
-| Option | Assessment |
-|---|---|
-| Trust a reboot | The model loses a change with one old node beside two silent voters |
-| Three voters confirm only together with two named delegates | Needs seven nodes, stops commits beside slow delegates, and only the old node may know their names |
-| **Any fourth node, voter or not, and a rejoin that asks all members** | Needs six nodes. A cluster serves only while most members run, so such a node exists |
-
-A rejoin that asks all was rejected above, because a dead rack would block it. Here the answers only add to the earlier rule: a later mark blocks the start, a complete set of answers permits it, and otherwise nothing changes.
-The first version asked only beside two absent voters. Asking whenever the group has no leader is simpler, and also removes [the remainder](#the-remainder) for six or more nodes.
-
-A rejoin may rely on fourth copies only if every later leader has waited for them, but version 9 and five nodes do not. So the Raft membership holds the group's rule: `Optional`, `Required` for leaders, or `Established` for rejoins too.
-It moves by one step, after the previous one was confirmed. If the best log ends under `Established`, the first confirmed entry after it therefore has a fourth copy, also if that entry changes the rule or the voters.
-
-A replica beside two silent voters cannot store its new generation on a majority of its peers. It starts all the same, because the fourth copies also contradict the log mark of a former host.
-
-Both models run the production rule with any three faults, and lose a change if the leader does not wait for the fourth copy. They omit the steps of the rule and changes of members. By reasoning, three faults can still lose a change in two cases:
-
-- The only node with the fourth copy has left the members, or has joined in the last second.
-- That copy is the mark of a voter whose data drives had no empty zone.
-
-| Cost | When |
-|---|---|
-| A commit waits for a fourth node, normally a delegate that it asked anyway. Late delegates make it ask all members | Two voters are down or slow |
-| Commits stop | Two voters are down, and no other member can store a mark |
-| Each round of a rejoin calls all members, and a silent one adds 0.72 s | The group has no leader |
-| Two changes of membership | After `finalize`, and when the last node outside the group fails or returns |
-
 ## What a group does after a restart
 
 | Situation | The group |
@@ -197,7 +167,7 @@ Both models run the production rule with any three faults, and lose a change if 
 | Every voter answers, and three have their drives | Starts within a second |
 | A leader still runs, or three voters have restarted without a reboot | Continues within 3 s |
 | A power cut, and one voter stays down | Starts after 3 s |
-| A power cut, and one voter stays down beside a second that is down or blank | Starts if the cluster has other members and all of them answer |
+| A power cut, and one voter stays down beside a second that is down or blank | Waits |
 | A power cut while two voters lagged, and one voter and two delegates stay down | Waits |
 | The evidence shows a change that no answering voter has | Waits |
 

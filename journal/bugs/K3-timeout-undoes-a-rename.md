@@ -42,13 +42,14 @@ Not tried: commits on four voters, with a mark on the data drives before any com
 The timeout is gone. Commit marks and generations on the data drives show an old metadata drive, and a command that only three voters hold waits for them.
 [lost-state.md](../lost-state.md#evidence-instead-of-a-timeout) has the options, and the proof for the remainder.
 
-## Third fix
+## An attempt at the remainder
 
-That proof assumes five nodes. With more, [a fourth node](../lost-state.md#a-fourth-copy) has a mark of each change, and a rejoin asks for it. A loss then needs a fourth fault, such as that node being down too.
+With six or more nodes, a mark on a fourth node revealed two and three old nodes (0e13490c). It was [undone](K686-reboot-beside-two-down-voters.md#attempt-with-a-fourth-copy) for its regressions.
+`voters/name_survives_two_old_nodes_after_power_cut` shows the remainder on five nodes, where no fix is possible, and is expected to fail.
 
 ## Cost
 
-In a cluster of five nodes, a group stops until an operator acts if two voters are gone for good and a third has rebooted without catching up. The recovery ends all sessions.
+A group stops until an operator acts if two voters are gone for good and a third has rebooted without catching up. The recovery ends all sessions.
 
 A rebooted replica writes one more header, as does each peer, and must reach three peers itself. The header has a new field. A heartbeat and its reply each grow by up to 100 bytes, in wire protocol 8.
 
@@ -57,5 +58,3 @@ A rebooted replica writes one more header, as does each peer, and must reach thr
 `two_old_drives_wait_for_the_only_voter_with_a_change`, `three_old_drives_wait_for_a_recovery`, `rejoin_is_safe_with_three_faults_and_live_with_two`,
 `tests/regressions/run -m K3`, `no_timeout_drops_writes_that_only_late_nodes_hold`, `log_mark_of_a_former_host_does_not_vouch_for_its_old_drive`,
 `power_cut_that_destroys_two_voters_waits_for_a_recovery` and `rule_is_safe_with_old_drive_and_two_late_peers`.
-
-`two_or_three_old_nodes_wait_for_the_change_that_a_fourth_node_has_marked` checks the third fix. `voters/name_survives_two_old_nodes_after_power_cut` shows the remainder on five nodes, and is expected to fail; its control has six.

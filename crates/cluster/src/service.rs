@@ -124,7 +124,7 @@ impl Context {
             let addresses = state.map.nodes.values().map(|node| &node.address);
             let addresses = addresses.chain(&self.config.seeds);
             let addresses = addresses.filter(|address| state.is_address_retired(address));
-            (self.host).set_retired_addresses(addresses.cloned().collect(), state.map.version);
+            (self.host).set_logged_map(&state.map, addresses.cloned().collect());
         }
     }
 

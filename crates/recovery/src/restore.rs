@@ -49,7 +49,6 @@ async fn restore_group(survey: &Survey, plan: &GroupPlan, environment: &Environm
         node,
         address: survey.nodes[&node].0.address.clone(),
         max_pinned_id: None,
-        fourth_copy_rule: None,
     }));
     let send_chunk = |cursors: Vec<Cursor>, chunk| {
         call_members(

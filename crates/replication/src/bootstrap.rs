@@ -41,7 +41,6 @@ pub(crate) async fn create_replica(
         node,
         address: address.clone(),
         max_pinned_id: None,
-        fourth_copy_rule: None,
     })
 }
 

@@ -70,14 +70,6 @@ impl HostContext {
         })
     }
 
-    /// Lists the members of the cluster by the node's record, which a majority has confirmed.
-    pub fn list_cluster_members(&self, omitted_addresses: &BTreeSet<Address>) -> Vec<NodeId> {
-        let record = self.store.get_node_record();
-        let members = (record.filesystem.iter()).flat_map(|record| &record.members.addresses);
-        let members = members.filter(|(_, address)| !omitted_addresses.contains(*address));
-        members.map(|(&node, _)| node).collect()
-    }
-
     /// Lists the addresses that the local log of the cluster map has retired. That log may be old and a
     /// lost node may return, so a member list from the same or a later map overrides it.
     pub fn list_retired_addresses(&self) -> BTreeSet<Address> {

@@ -16,6 +16,8 @@ pub(crate) struct PeerDirectory {
     pub retired_addresses: BTreeSet<Address>,
     /// The version of the map at the end of that log.
     pub logged_map_version: u64,
+    /// The active protocol version in that map.
+    pub logged_protocol_version: u16,
     /// Has version 0 until the first map arrives.
     map: Arc<ClusterMap>,
     /// The addresses that nodes have reported in polls. Each holds until the map changes it.
@@ -27,6 +29,12 @@ fn find_address(map: &ClusterMap, node: NodeId) -> Option<&Address> {
 }
 
 impl PeerDirectory {
+    /// Also works before the cluster map's own group has a leader.
+    pub fn get_known_protocol_version(&self) -> u16 {
+        self.get_protocol_version()
+            .max(self.logged_protocol_version)
+    }
+
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
         self.polled_addresses.retain(|&node, polled_address| {
             let (previous, current) = (find_address(&self.map, node), find_address(&map, node));

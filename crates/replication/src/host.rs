@@ -144,12 +144,13 @@ impl ReplicaHost {
         self.context.read().directory.lock().seeds = Some(seeds);
     }
 
-    /// Sets the `addresses` of the nodes that are retired in the local log of the cluster map, which
-    /// ends at `map_version`. Their silence does not block a restarted replica of the map.
-    pub fn set_retired_addresses(&self, addresses: BTreeSet<Address>, map_version: u64) {
+    /// Sets the `map` at the end of the local log, and the `addresses` of the nodes that are retired in
+    /// it. Their silence does not block a restarted replica of the map.
+    pub fn set_logged_map(&self, map: &ClusterMap, addresses: BTreeSet<Address>) {
         let context = self.context.read();
         let mut directory = context.directory.lock();
-        (directory.retired_addresses, directory.logged_map_version) = (addresses, map_version);
+        (directory.retired_addresses, directory.logged_map_version) = (addresses, map.version);
+        directory.logged_protocol_version = map.active_protocol_version;
     }
 
     /// Sets the map from which replicas take the addresses and the current voters of their groups.

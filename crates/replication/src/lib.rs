@@ -38,9 +38,7 @@ pub use comparison::Verification;
 pub use config::ReplicationConfig;
 pub use group::{Group, GroupSet, GroupStatus};
 pub use host::ReplicaHost;
-pub use rejoin::{
-    CommitMarks, FourthCopyRule, Mark, MarkBuffer, MarkCoverage, MarkFile, MarkStorage,
-};
+pub use rejoin::{CommitMarks, Mark, MarkBuffer, MarkCoverage, MarkFile, MarkStorage};
 pub use restore::{
     RESTORE_TERM_MARGIN, ReplicaSummary, RestoredState, StoredReplica, is_term_superseded,
 };

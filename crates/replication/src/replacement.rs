@@ -8,14 +8,12 @@ use std::time::Duration;
 
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
-use shinglefs_protocol::version::PROTOCOL_VERSION_10;
 use shinglefs_protocol::{Address, Error, NodeId, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::bootstrap::create_replica;
 use crate::contacts::PeerHealth;
 use crate::full_voters::FullVoters;
-use crate::rejoin::FourthCopyRule;
 use crate::replica::{Replica, convert_raft_error};
 use crate::state_machine::Raft;
 use crate::types::{Candidate, Member, Membership, ReplicaId, VOTER_COUNT};
@@ -128,47 +126,7 @@ impl Replacer<'_> {
         Ok(())
     }
 
-    /// Returns all members with the next step of the group's [`FourthCopyRule`], if one is due.
-    fn find_rule_change(&self) -> Option<BTreeMap<ReplicaId, Member>> {
-        let (context, receiver) = (&self.replica.context, self.raft.metrics());
-        let (stored, last_applied) = {
-            let metrics = receiver.borrow_watched();
-            (metrics.membership_config.clone(), metrics.last_applied)
-        };
-        let candidates = context.candidates.lock().clone();
-        // A leader applies only confirmed entries.
-        if context.directory.lock().get_protocol_version() < PROTOCOL_VERSION_10
-            || candidates.is_empty()
-            || last_applied < *stored.log_id()
-            || stored.get_joint_config().len() > 1
-        {
-            return None;
-        }
-        let has_outside_node = context
-            .list_cluster_members(&BTreeSet::new())
-            .into_iter()
-            .any(|node| {
-                stored.nodes().all(|(_, member)| member.node != node)
-                    && (candidates.get(&node))
-                        .is_some_and(|node| node.is_available || node.is_evicted)
-            });
-        let current = FourthCopyRule::find_in(stored.membership());
-        let fourth_copy_rule = Some(FourthCopyRule::get_next_step(current, has_outside_node));
-        (fourth_copy_rule != current).then(|| {
-            BTreeMap::from_iter(stored.nodes().map(|(&id, member)| {
-                let member = Member {
-                    fourth_copy_rule,
-                    ..member.clone()
-                };
-                (id, member)
-            }))
-        })
-    }
-
     async fn run_step(&mut self) -> Result<()> {
-        while let Some(members) = self.find_rule_change() {
-            (self.change_membership(ChangeMembers::SetNodes(members))).await?;
-        }
         let stored = self
             .raft
             .metrics()
@@ -345,20 +303,9 @@ impl Replacer<'_> {
     }
 
     /// Makes `member` and `voters` the group's voters, once `member` has caught up.
-    async fn add_voter(
-        &mut self,
-        mut member: Member,
-        mut voters: BTreeSet<ReplicaId>,
-    ) -> Result<()> {
+    async fn add_voter(&mut self, member: Member, mut voters: BTreeSet<ReplicaId>) -> Result<()> {
         let config = &self.replica.context.config;
         let (id, node) = (member.replica, member.node);
-        let stored = self
-            .raft
-            .metrics()
-            .borrow_watched()
-            .membership_config
-            .clone();
-        member.fourth_copy_rule = FourthCopyRule::find_in(stored.membership());
         let added = self
             .raft
             .add_learner(id, member, false)

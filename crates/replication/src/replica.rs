@@ -78,7 +78,6 @@ impl Replica {
                 node: context.node,
                 address: context.address.clone(),
                 max_pinned_id: None,
-                fourth_copy_rule: None,
             },
             log: RaftLog::new(context.store.clone(), replica),
             is_restarted,

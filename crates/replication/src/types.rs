@@ -15,8 +15,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shinglefs_protocol::{Address, NodeId};
 
-use crate::rejoin::FourthCopyRule;
-
 /// Number of voters in a group, if the cluster has that many nodes.
 pub const VOTER_COUNT: usize = 5;
 
@@ -40,9 +38,6 @@ pub struct Member {
     /// with a higher id. See [`crate::StateMachine::find_max_resource_id`].
     #[serde(default)]
     pub max_pinned_id: Option<u64>,
-    /// The highest among the members is that of the group. Needs protocol version 10.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub fourth_copy_rule: Option<FourthCopyRule>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

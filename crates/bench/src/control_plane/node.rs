@@ -165,7 +165,6 @@ async fn create_replicas(host: &Arc<ReplicaHost>, layout: Layout, node: NodeId) 
             node,
             address: layout.get_address(node),
             max_pinned_id: None,
-            fourth_copy_rule: None,
         }));
         let mut state = host.begin_restore(group)?;
         tokio::task::block_in_place(|| match group {

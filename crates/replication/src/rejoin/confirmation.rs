@@ -4,7 +4,6 @@
 //! Only a leader answers, and only from its applied state once that includes an entry of its own
 //! term. So no caller learns of an entry that is not confirmed, and followers need not wait.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -18,7 +17,6 @@ use super::CommitMark;
 use super::apply_gate::GateState;
 use super::confirmer::{Confirmer, MARK_DELAY, Replication, Target};
 use super::delegates::Delegates;
-use super::fourth_copy::{CopyNodes, FourthCopyRule};
 use crate::messages::SaveCommitMark;
 use crate::network::PeerConnection;
 use crate::replica::{Replica, convert_raft_error};
@@ -57,9 +55,7 @@ impl Replica {
                     replica: self.clone(),
                     target: (membership.get_node(&voter).cloned()).expect("a voter is a member"),
                 };
-                // After the term's timeout, a rejoin may have polled `voter` before it had the mark.
                 connection.call_with_term_timeout(request).await.is_ok()
-                    && (self.contacts.lock().check_term(mark.log_id.leader_id.term)).is_ok()
             }
         }
     }
@@ -86,13 +82,7 @@ impl Replica {
                     && committed.leader_id.term == term
                 {
                     let membership = &metrics.membership_config;
-                    let rule = FourthCopyRule::find_in(membership.membership());
-                    let copy_nodes = (rule >= Some(FourthCopyRule::Required)).then(|| {
-                        let members = self.context.list_cluster_members(&BTreeSet::new());
-                        CopyNodes::new(members, membership.membership())
-                    });
                     let replication = Replication {
-                        copy_nodes: copy_nodes.as_ref(),
                         voter_sets: membership.get_joint_config(),
                         matched,
                         committed,

@@ -14,8 +14,7 @@ use tokio::time::Instant;
 
 use super::commit_marks::CommitMark;
 use super::delegates::{Delegates, MARK_COPY_COUNT};
-use super::fourth_copy::CopyNodes;
-use super::quorum::{Progress, find_confirmed_entry, find_entry_with_fourth_copy};
+use super::quorum::{Progress, find_confirmed_entry};
 use crate::types::{LogId, ReplicaId};
 
 /// How long a committed entry waits for one more voter before the voters write marks instead. A mark
@@ -57,8 +56,6 @@ pub(super) struct Replication<'a> {
     pub matched: &'a Progress,
     /// An entry of the leader's term.
     pub committed: LogId,
-    /// `Some` if the marks of a majority confirm an entry only together with a fourth copy.
-    pub copy_nodes: Option<&'a CopyNodes>,
 }
 
 #[derive(Default)]
@@ -70,10 +67,8 @@ pub(super) struct Confirmer {
     pub wake_time: Option<Instant>,
     /// Whether the voters beyond a majority have not answered since before the election.
     pub is_majority_bare: bool,
-    /// The last entry that each voter has marked. It need not hold that entry.
+    /// The last entry that each voter has marked.
     marked: Progress,
-    /// The last mark in the log of each other node, whether a delegation names it or not.
-    outside_marks: BTreeMap<NodeId, LogId>,
     last_requested_mark: Option<LogId>,
     busy_targets: BTreeSet<Target>,
     /// The nodes whose last request as a delegate has failed.
@@ -103,7 +98,6 @@ impl Confirmer {
             (Target::Delegate(node), false) => drop(self.failed_nodes.insert(node)),
             (Target::Delegate(node), true) => {
                 self.failed_nodes.remove(&node);
-                self.outside_marks.insert(node, mark.log_id);
                 if let Some(delegation) = (self.delegation.as_mut())
                     .filter(|delegation| delegation.delegates == mark.delegates)
                 {
@@ -113,12 +107,9 @@ impl Confirmer {
         }
     }
 
-    /// Returns the last entry that each voter holds, and that it or its delegates have marked.
+    /// Returns the last entry that each voter or its delegates have marked.
     fn list_marks(&self, matched: &Progress) -> Progress {
         let mut marks = self.marked.clone();
-        for (voter, mark) in &mut marks {
-            *mark = (*mark).min(matched.get(voter).copied().flatten());
-        }
         if let Some(delegation) = &self.delegation {
             let delegated = delegation.find_marked_entry();
             for voter in &delegation.informed_voters {
@@ -140,20 +131,10 @@ impl Confirmer {
             voter_sets,
             matched,
             committed,
-            copy_nodes,
         } = *replication;
         let replicated = find_confirmed_entry(voter_sets, matched, &Progress::new());
         let marks = self.list_marks(matched);
-        let marked = find_confirmed_entry(voter_sets, matched, &marks).max(self.confirmed);
-        let confirmed = match copy_nodes {
-            Some(nodes) if marked > replicated => {
-                let (voter_marks, outside_marks) = (&self.marked, &self.outside_marks);
-                find_entry_with_fourth_copy(voter_sets, matched, voter_marks, nodes, outside_marks)
-                    .min(marked)
-                    .max(self.confirmed)
-            }
-            _ => marked,
-        };
+        let confirmed = find_confirmed_entry(voter_sets, matched, &marks).max(self.confirmed);
         let is_advanced = std::mem::replace(&mut self.confirmed, confirmed) < confirmed;
         if let Some(delegation) = &mut self.delegation
             && is_advanced
@@ -199,10 +180,6 @@ impl Confirmer {
             requests = self.list_voter_requests(replication);
         }
         requests.extend(self.list_delegate_requests(committed));
-        // The delegates normally store the fourth copy. If they are late or absent, any member may.
-        if self.wake_time.is_none() && (self.delegation.is_none() || marked > confirmed) {
-            requests.extend(self.list_outside_requests(replication));
-        }
         requests.retain(|(target, _)| self.busy_targets.insert(*target));
         let voter_requests = (requests.iter()).filter(|(to, _)| matches!(to, Target::Voter(_)));
         let last_mark = voter_requests.map(|(_, mark)| mark.log_id).max();
@@ -242,28 +219,14 @@ impl Confirmer {
         let marks = self.list_marks(replication.matched);
         let voters = BTreeSet::from_iter(replication.voter_sets.iter().flatten());
         Vec::from_iter(voters.into_iter().filter_map(|voter| {
-            let log_id = match replication.copy_nodes {
-                // The mark of a voter with a slow metadata drive is a fourth copy too.
-                Some(_) => replication.committed,
-                None => (*replication.matched.get(voter)?)?.min(replication.committed),
-            };
+            let log_id = (*replication.matched.get(voter)?)?.min(replication.committed);
             let delegates = (self.delegation.as_ref())
                 .filter(|delegation| Some(log_id) > delegation.previous_mark)
                 .map_or_else(Delegates::default, |delegation| delegation.delegates);
-            let known_marks = [&marks, &self.marked].map(|marks| *marks.get(voter)?);
-            let is_needed = Some(log_id) > known_marks.into_iter().fold(self.confirmed, Ord::max)
+            let is_needed = Some(log_id) > self.confirmed.max(marks.get(voter).copied().flatten())
                 && log_id.leader_id.term == replication.committed.leader_id.term;
             is_needed.then_some((Target::Voter(*voter), CommitMark { log_id, delegates }))
         }))
-    }
-
-    fn list_outside_requests(&self, replication: &Replication) -> Vec<(Target, CommitMark)> {
-        let (log_id, delegates) = (replication.committed, Delegates::default());
-        let nodes = replication.copy_nodes.into_iter().flat_map(|nodes| {
-            (replication.voter_sets.iter()).flat_map(|voters| nodes.list_outside_nodes(voters))
-        });
-        let nodes = nodes.filter(|node| self.outside_marks.get(node) < Some(&log_id));
-        Vec::from_iter(nodes.map(|node| (Target::Delegate(node), CommitMark { log_id, delegates })))
     }
 
     fn list_delegate_requests(&self, log_id: LogId) -> Vec<(Target, CommitMark)> {

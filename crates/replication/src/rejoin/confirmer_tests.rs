@@ -11,7 +11,6 @@ use tokio::time::Instant;
 use super::CommitMark;
 use super::confirmer::{Confirmer, Replication, Target};
 use super::delegates::{Delegates, MARK_COPY_COUNT};
-use super::fourth_copy::CopyNodes;
 use super::quorum::Progress;
 use crate::types::{Candidate, LogId, ReplicaId, create_log_id};
 
@@ -52,16 +51,6 @@ impl Drives {
         let traces = (holders.clone()).filter(|(voter, _)| self.has_trace(**voter, log_id));
         holders.count() >= 4 || traces.count() >= 3
     }
-
-    /// Counts the nodes that have `log_id` or a mark of it.
-    fn count_copies(&self, log_id: LogId) -> usize {
-        let voters = (0..5).filter(|voter| {
-            self.logs.get(voter) >= Some(&Some(log_id))
-                || (self.voter_marks.get(voter)).is_some_and(|(mark, _)| *mark >= log_id)
-        });
-        let outside_marks = self.delegate_marks.values();
-        voters.count() + outside_marks.filter(|mark| **mark >= log_id).count()
-    }
 }
 
 fn create_candidates() -> BTreeMap<NodeId, Candidate> {
@@ -79,7 +68,7 @@ fn create_candidates() -> BTreeMap<NodeId, Candidate> {
 }
 
 /// Returns the number of steps in which the last confirmed entry depended on delegates.
-fn run_leaders(seed: u64, copy_nodes: Option<&CopyNodes>) -> usize {
+fn run_leaders(seed: u64) -> usize {
     let (mut generator, candidates) = (ChaCha8Rng::seed_from_u64(seed), create_candidates());
     let voter_sets = [BTreeSet::from_iter(0..5)];
     let (mut confirmer, mut drives) = (Confirmer::default(), Drives::default());
@@ -125,7 +114,6 @@ fn run_leaders(seed: u64, copy_nodes: Option<&CopyNodes>) -> usize {
                 voter_sets: &voter_sets,
                 matched: &drives.logs,
                 committed,
-                copy_nodes,
             };
             let marks = confirmer.advance_state(&replication, now, |failed_nodes| {
                 Delegates::choose_nodes(&candidates, [], failed_nodes)
@@ -136,11 +124,6 @@ fn run_leaders(seed: u64, copy_nodes: Option<&CopyNodes>) -> usize {
         confirmed = confirmed.max(confirmer.confirmed);
         if let Some(log_id) = confirmed {
             assert!(drives.is_confirmed(log_id), "seed={seed} step={step}");
-            let copy_count = drives.count_copies(log_id);
-            assert!(
-                copy_nodes.is_none() || copy_count >= 4,
-                "seed={seed} step={step}"
-            );
             let delegate_marks = std::mem::take(&mut drives.delegate_marks);
             delegated_count += usize::from(!drives.is_confirmed(log_id));
             drives.delegate_marks = delegate_marks;
@@ -151,16 +134,6 @@ fn run_leaders(seed: u64, copy_nodes: Option<&CopyNodes>) -> usize {
 
 #[test]
 fn confirmed_entry_keeps_a_trace_across_changes_of_delegates_and_leaders() {
-    let delegated_count: usize = (0..50).map(|seed| run_leaders(seed, None)).sum();
-    assert!(delegated_count > 2000, "delegated_count={delegated_count}");
-}
-
-#[test]
-fn confirmed_entry_has_a_fourth_copy_if_the_rule_requires_it() {
-    let nodes = CopyNodes {
-        members: Vec::from_iter((0..10).map(NodeId)),
-        replica_nodes: BTreeMap::from_iter((0..).zip((0..5).map(NodeId))),
-    };
-    let delegated_count: usize = (0..50).map(|seed| run_leaders(seed, Some(&nodes))).sum();
+    let delegated_count: usize = (0..50).map(run_leaders).sum();
     assert!(delegated_count > 2000, "delegated_count={delegated_count}");
 }

@@ -9,9 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use shinglefs_protocol::NodeId;
 
 use super::delegates::{Delegates, MARK_COPY_COUNT};
-use super::fourth_copy::CopyNodes;
 use super::freshness::Freshness;
-use super::quorum::{Progress, find_confirmed_entry, find_entry_with_fourth_copy};
+use super::quorum::{Progress, find_confirmed_entry};
 use super::rules::{Poll, PollResult, WitnessResult};
 use super::{CommitMark, Evidence};
 use crate::types::{LogId, VOTER_COUNT, create_log_id};
@@ -27,16 +26,12 @@ enum Fault {
     BlankDrive,
     OldDrive,
     OldNode,
-    /// An old node with a matching log mark, which no peer's generation contradicts.
-    OldNodeOnFormerHost,
 }
 
 /// What a node has stored before the faults. A delegate has `Nothing` or a `MarkedEntry`.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Stored {
     Nothing,
-    /// The mark of a voter that lacks the entry.
-    Mark,
     Entry,
     MarkedEntry,
     EntryAndDelegation,
@@ -48,23 +43,10 @@ type Node = (Stored, Fault);
 struct Variant {
     /// No delegate is asked.
     ignores_delegates: bool,
-    /// A rejoin asks all other nodes, and relies on fourth copies.
-    expects_fourth_copy: bool,
-    /// The leader waits for one.
-    requires_fourth_copy: bool,
-}
-
-const FOURTH_COPY: Variant = Variant {
-    ignores_delegates: false,
-    expects_fourth_copy: true,
-    requires_fourth_copy: true,
-};
-
-fn create_copy_nodes() -> CopyNodes {
-    CopyNodes {
-        members: Vec::from_iter((0..=DELEGATE_NODES[2].0).map(NodeId)),
-        replica_nodes: BTreeMap::from_iter((0..VOTER_COUNT as u64).zip((0..).map(NodeId))),
-    }
+    /// Each replica trusts a reboot, and asks the delegates even if no mark names them.
+    trusts_reboots: bool,
+    /// Three voters confirm an entry only together with two delegates.
+    requires_delegates: bool,
 }
 
 fn get_log_id(has_entry: bool) -> LogId {
@@ -73,7 +55,7 @@ fn get_log_id(has_entry: bool) -> LogId {
 
 fn get_last_log_id((stored, fault): Node) -> Option<LogId> {
     Some(get_log_id(
-        stored >= Stored::Entry && fault <= Fault::Silent,
+        stored != Stored::Nothing && fault <= Fault::Silent,
     ))
 }
 
@@ -103,15 +85,13 @@ fn count_faults(nodes: &[Node]) -> usize {
 }
 
 fn has_no_old_node(voters: &[Node]) -> bool {
-    voters.iter().all(|(_, fault)| *fault < Fault::OldNode)
+    voters.iter().all(|(_, fault)| *fault != Fault::OldNode)
 }
 
 /// As in `power_cut_model`, three faults may include one old node if another is a silent voter.
 fn is_within_promise(voters: &[Node]) -> bool {
     let count_nodes = |expected| voters.iter().filter(|node| node.1 == expected).count();
-    count_nodes(Fault::OldNodeOnFormerHost) == 0
-        && (count_faults(voters) <= 2
-            || count_nodes(Fault::OldNode) <= count_nodes(Fault::Silent).min(1))
+    count_faults(voters) <= 2 || count_nodes(Fault::OldNode) <= count_nodes(Fault::Silent).min(1)
 }
 
 impl Variant {
@@ -126,23 +106,14 @@ impl Variant {
                 .map(|node| Some(get_log_id(has_entry(node.0))));
             Progress::from_iter((0..).zip(log_ids))
         };
-        let matched = list_progress(&|stored| stored >= Stored::Entry);
+        let matched = list_progress(&|stored| stored != Stored::Nothing);
         let marked = list_progress(&|stored| match stored {
-            Stored::MarkedEntry => true,
+            Stored::MarkedEntry => is_delegated || !self.requires_delegates,
             Stored::EntryAndDelegation => is_delegated,
-            Stored::Nothing | Stored::Mark | Stored::Entry => false,
+            Stored::Nothing | Stored::Entry => false,
         });
         let voter_sets = [BTreeSet::from_iter(0..VOTER_COUNT as u64)];
-        let find_copied_entry = || {
-            let marks =
-                list_progress(&|stored| matches!(stored, Stored::Mark | Stored::MarkedEntry));
-            let outside_marks = (DELEGATE_NODES.into_iter().zip(delegates))
-                .map(|(node, (stored, _))| (node, get_log_id(*stored != Stored::Nothing)));
-            let (nodes, outside_marks) = (create_copy_nodes(), outside_marks.collect());
-            find_entry_with_fourth_copy(&voter_sets, &matched, &marks, &nodes, &outside_marks)
-        };
         find_confirmed_entry(&voter_sets, &matched, &marked) == Some(get_log_id(true))
-            && (!self.requires_fourth_copy || find_copied_entry() == Some(get_log_id(true)))
     }
 
     fn get_evidence(self, (stored, fault): Node) -> Evidence {
@@ -154,34 +125,27 @@ impl Variant {
             },
         };
         let commit_mark = match stored {
-            _ if fault >= Fault::OldNode => None,
-            Stored::Mark | Stored::MarkedEntry => Some(create_mark(true)),
+            _ if fault == Fault::OldNode => None,
+            Stored::MarkedEntry => Some(create_mark(true)),
             Stored::EntryAndDelegation => Some(create_mark(false)),
             Stored::Nothing | Stored::Entry => None,
         };
         Evidence {
-            freshness: match matches!(fault, Fault::ProcessRestart | Fault::OldNodeOnFormerHost) {
+            freshness: match fault == Fault::ProcessRestart || self.trusts_reboots {
                 true => Freshness::Current,
                 false => Freshness::Unknown,
             },
-            commit_mark,
+            commit_mark: commit_mark.or(self.trusts_reboots.then(|| create_mark(false))),
             ..Evidence::default()
         }
     }
 
     /// Counts the voters that start and would vote for a log that ends at `log_id`.
     fn count_votes(self, voters: &[Node], delegates: &[Node], log_id: LogId) -> usize {
-        let names_delegates = |&node: &Node| {
-            let mark = self.get_evidence(node).commit_mark;
-            !matches!(node.1, Fault::Silent | Fault::BlankDrive)
-                && mark.is_some_and(|mark| !mark.delegates.is_empty())
-        };
-        let are_asked = self.expects_fourth_copy || voters.iter().any(names_delegates);
         let answers = (DELEGATE_NODES.into_iter().zip(delegates))
-            .filter(|(_, (_, fault))| are_asked && *fault != Fault::Silent);
+            .filter(|(_, (_, fault))| *fault != Fault::Silent);
         let delegated_marks =
             BTreeMap::from_iter(answers.map(|(id, &node)| (id, get_last_log_id(node))));
-        let copy_nodes = self.expects_fourth_copy.then(create_copy_nodes);
         let get_result = |node: Node| match node.1 {
             Fault::Silent => PollResult::Silent,
             Fault::BlankDrive => PollResult::Lost,
@@ -205,7 +169,6 @@ impl Variant {
                     .collect(),
                 witnesses: WitnessResult::Answered,
                 delegated_marks: &delegated_marks,
-                copy_nodes: copy_nodes.as_ref(),
             };
             !matches!(node.1, Fault::Silent | Fault::BlankDrive)
                 && get_last_log_id(node) <= Some(log_id)
@@ -226,12 +189,11 @@ impl Variant {
             BlankDrive,
             OldDrive,
             OldNode,
-            OldNodeOnFormerHost,
         ];
-        let contents = [Nothing, Mark, Entry, MarkedEntry, EntryAndDelegation];
+        let contents = [Nothing, Entry, MarkedEntry, EntryAndDelegation];
         let delegate_states = list_states(&[Nothing, MarkedEntry], &faults[1..4], 3);
         let mut voter_states = list_states(&contents, &faults, VOTER_COUNT);
-        voter_states.retain(|voters| count_faults(voters) <= 3 && is_included(voters));
+        voter_states.retain(|voters| is_included(voters));
         voter_states.into_iter().find_map(|voters| {
             let delegates = delegate_states.iter().find(|delegates| {
                 count_faults(&voters) + count_faults(delegates) <= 3
@@ -242,21 +204,12 @@ impl Variant {
         })
     }
 
-    /// Returns nodes of which up to two are silent or blank, and that elect no leader with the acknowledged entry.
-    fn find_outage(self) -> Option<(Vec<Node>, Vec<Node>)> {
-        use {Fault::*, Stored::*};
-        let faults = [ProcessRestart, Reboot, Silent, BlankDrive];
-        let contents = [Nothing, Mark, Entry, MarkedEntry, EntryAndDelegation];
-        let delegate_states = list_states(&[Nothing, MarkedEntry], &faults[1..], 3);
-        let voter_states = list_states(&contents, &faults, VOTER_COUNT);
-        voter_states.into_iter().find_map(|voters| {
-            let delegates = delegate_states.iter().find(|delegates| {
-                count_faults(&voters) + count_faults(delegates) <= 2
-                    && self.is_acknowledged(&voters, delegates)
-                    && self.count_votes(&voters, delegates, get_log_id(true)) <= VOTER_COUNT / 2
-            })?;
-            Some((voters, delegates.clone()))
-        })
+    fn can_start_after_reboot_beside_two_silent_voters(self) -> bool {
+        use Fault::*;
+        let voters = [ProcessRestart, ProcessRestart, Reboot, Silent, Silent];
+        let voters = voters.map(|fault| (Stored::MarkedEntry, fault));
+        let delegates = [(Stored::MarkedEntry, Reboot); 3];
+        self.count_votes(&voters, &delegates, get_log_id(true)) > VOTER_COUNT / 2
     }
 }
 
@@ -271,17 +224,13 @@ fn delegated_marks_are_safe_with_three_faults_and_are_needed() {
 }
 
 #[test]
-fn fourth_copies_are_safe_with_any_three_faults_and_are_needed() {
-    assert_eq!(FOURTH_COPY.find_loss(|_| true), None);
-    let variant = Variant {
-        requires_fourth_copy: false,
-        ..FOURTH_COPY
-    };
+fn reboot_beside_two_silent_voters_is_safe_only_if_each_bare_majority_needs_delegates() {
+    let mut variant = Variant::default();
+    assert!(!variant.can_start_after_reboot_beside_two_silent_voters());
+    variant.trusts_reboots = true;
+    assert!(variant.can_start_after_reboot_beside_two_silent_voters());
+    assert_eq!(variant.find_loss(has_no_old_node), None);
     assert!(variant.find_loss(is_within_promise).is_some());
-}
-
-#[test]
-fn any_two_absent_nodes_permit_a_start_only_with_fourth_copies() {
-    assert_eq!(FOURTH_COPY.find_outage(), None);
-    assert!(Variant::default().find_outage().is_some());
+    variant.requires_delegates = true;
+    assert_eq!(variant.find_loss(|_| true), None);
 }

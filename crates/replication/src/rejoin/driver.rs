@@ -4,12 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use shinglefs_protocol::GroupId;
 use shinglefs_protocol::version::PROTOCOL_VERSION_10;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::fourth_copy::{CopyNodes, FourthCopyRule};
-use super::poll::{Poller, Replies};
+use super::poll::Poller;
 use super::rules::{Evidence, MinState};
 use super::state::{Answer, Decision, Rejoin, Round};
 use crate::replica::Replica;
@@ -109,10 +107,7 @@ impl<'a> RejoinDriver<'a> {
                 .save_vote(member.replica, Vote::new(min_state.term, NULL_REPLICA))
                 .await?;
         }
-        // A group has a rule only under version 10. The cluster map's own group starts without a map.
-        if context.directory.lock().get_protocol_version() >= PROTOCOL_VERSION_10
-            || FourthCopyRule::find_in(&self.poller.membership).is_some()
-        {
+        if context.directory.lock().get_known_protocol_version() >= PROTOCOL_VERSION_10 {
             for peer in std::mem::take(&mut self.log_sources) {
                 if let Err(error) = self.replica.copy_entries(peer, min_state.term).await {
                     tracing::debug!(group = %self.replica.group, %error, "cannot copy the entries of a peer");
@@ -147,21 +142,6 @@ impl<'a> RejoinDriver<'a> {
         Ok(())
     }
 
-    /// Returns the members to ask for their marks, unless the group has a confirmed leader.
-    fn find_copy_nodes(&self, replies: &Replies) -> Option<CopyNodes> {
-        let (context, membership) = (&self.replica.context, &self.poller.membership);
-        // The records drop a lost node only while the cluster map has a leader.
-        let retired_addresses = match self.replica.group {
-            GroupId::ClusterMap => context.list_retired_addresses(),
-            GroupId::Shard(_) => BTreeSet::new(),
-        };
-        let members = context.list_cluster_members(&retired_addresses);
-        let has_leader = (replies.peers.iter())
-            .filter_map(|(_, reply)| reply.as_ref()?.report.as_ref())
-            .any(|report| report.is_confirmed_leader);
-        (!has_leader).then(|| CopyNodes::new(members, membership))
-    }
-
     async fn run_round(&mut self) -> Result<Option<MinState>, StoreError> {
         let replica = self.replica;
         let (store, id, group) = (
@@ -187,16 +167,9 @@ impl<'a> RejoinDriver<'a> {
             (replies.peers.iter()).filter_map(|(_, reply)| reply.as_ref()?.report.as_ref());
         let commit_marks = (reports.map(|report| report.evidence).chain([evidence]))
             .filter_map(|evidence| evidence.commit_mark);
-        let mut delegates =
+        let delegates =
             BTreeSet::from_iter(commit_marks.flat_map(|mark| mark.delegates.list_nodes()));
-        let copy_nodes = self.find_copy_nodes(&replies);
-        if let Some(nodes) = &copy_nodes {
-            let voter_sets = self.poller.membership.get_joint_config().iter();
-            delegates.extend(voter_sets.flat_map(|voters| nodes.list_outside_nodes(voters)));
-        }
-        let rule = FourthCopyRule::find_in(&self.poller.membership);
         let mut round = Round {
-            copy_nodes: copy_nodes.filter(|_| rule == Some(FourthCopyRule::Established)),
             delegated_marks: replica.fetch_delegated_marks(delegates).await,
             start_time,
             end_time,

@@ -307,7 +307,6 @@ impl GroupModel {
         let voters = BTreeSet::from_iter(0..NODE_COUNT as u64);
         let poll = Poll {
             delegated_marks: &Default::default(),
-            copy_nodes: None,
             replica: index as u64,
             evidence: create_evidence(matches!(
                 self.omission,

@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | Log mark | The host's memory | Whether the drive is the one that the previous process wrote |
 //! | Generation | The peers' logs; the data drives while a peer is silent | That the replica has run since this drive was written |
-//! | Commit mark | The node's data drives, or the logs of the delegates that those name, and a fourth node | That an entry was committed which only a bare majority held |
+//! | Commit mark | The node's data drives, or the logs of the delegates that those name | That an entry was committed which only a bare majority held |
 //!
 //! `rules`, `state`, `quorum` and `confirmer` do no I/O, and the three models check the first three.
 //! `driver`, `poll`, `confirmation` and `delegate_calls` perform their actions. The store's `mark`,
@@ -26,7 +26,6 @@ mod delegates;
 #[cfg(test)]
 mod delegation_model;
 mod driver;
-mod fourth_copy;
 mod freshness;
 #[cfg(test)]
 mod interleaving_model;
@@ -43,7 +42,6 @@ pub(crate) use apply_gate::ApplyGate;
 pub(crate) use commit_marks::CommitMark;
 pub use commit_marks::{CommitMarks, Mark, MarkCoverage};
 pub(crate) use driver::RejoinDriver;
-pub use fourth_copy::FourthCopyRule;
 pub(crate) use freshness::{Freshness, Generation, Generations};
 pub use mark_file::{MarkBuffer, MarkFile, MarkStorage};
 pub(crate) use poll::{poll_replica, wait_for_removal};

@@ -4,15 +4,13 @@
 //! the [`Fault`]s, and those that start elect a leader. A poll is one step here; `interleaving_model`
 //! covers polls that overlap with elections.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shinglefs_protocol::NodeId;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::fourth_copy::CopyNodes;
 use super::freshness::{Freshness, Generation};
-use super::quorum::{Progress, find_confirmed_entry, find_entry_with_fourth_copy};
+use super::quorum::{Progress, find_confirmed_entry};
 use super::state::{Answer, Decision, Rejoin, Round};
 use super::{CommitMark, Evidence, MarkCoverage, MinState};
 use crate::ReplicationConfig;
@@ -20,11 +18,10 @@ use crate::messages::ReplicaReport;
 use crate::types::{LogId, create_log_id};
 
 const NODE_COUNT: usize = 5;
-const OUTSIDE_NODE: NodeId = NodeId(NODE_COUNT as u32);
 const ENTRY_TERM: u64 = 2;
 const DURABILITY: &str = "the next leader has the acknowledged entry";
 const TERM_SAFETY: &str = "the next leader does not reuse the term of a silent voter's entry";
-const LIVENESS: &str = "with two faults every replica starts, unless five nodes lack two voters";
+const LIVENESS: &str = "with two faults, of which one is not an absent voter, every replica starts";
 const ELECTION: &str = "with one fault, the other nodes elect a leader";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -131,8 +128,6 @@ impl Node {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     nodes: [Node; NODE_COUNT],
-    /// Whether a sixth node has marked the entry. `None` if the cluster has five nodes.
-    has_outside_mark: Option<bool>,
     is_acknowledged: bool,
     /// The node that has won the next election.
     leader: Option<Node>,
@@ -142,27 +137,11 @@ struct State {
 }
 
 impl State {
-    fn find_copy_nodes(&self) -> Option<CopyNodes> {
-        self.has_outside_mark.map(|_| CopyNodes {
-            members: Vec::from_iter((0..=OUTSIDE_NODE.0).map(NodeId)),
-            replica_nodes: BTreeMap::from_iter((0..NODE_COUNT as u64).zip((0..).map(NodeId))),
-        })
-    }
-
     /// Omits runs that others include. A stalled node equals one that starts late, except for
-    /// [`ELECTION`]. Beside fewer than two absent voters, a sixth node can only prevent a start.
+    /// [`ELECTION`].
     fn is_relevant(&self) -> bool {
         let has_stalled_node = self.count_faults(|fault| fault == Fault::Stalled) > 0;
-        let fault_count = self.count_faults(|_| true);
-        let is_safe_with_five_nodes = fault_count == 3
-            && self.count_faults(|fault| matches!(fault, Fault::Silent | Fault::BlankDrive)) < 2
-            && self.is_within_promise_of_five_nodes();
-        fault_count <= if has_stalled_node { 1 } else { 3 }
-            && !(self.has_outside_mark.is_some() && is_safe_with_five_nodes)
-    }
-
-    fn find_outside_mark(&self) -> Option<LogId> {
-        (self.has_outside_mark == Some(true)).then(|| create_log_id(ENTRY_TERM, ENTRY_TERM))
+        self.count_faults(|_| true) <= if has_stalled_node { 1 } else { 3 }
     }
 
     fn count_faults(&self, is_counted: impl Fn(Fault) -> bool) -> usize {
@@ -173,7 +152,7 @@ impl State {
     }
 
     /// Whether a trace of the entry must remain on a drive that answers, or on a voter that is awaited.
-    fn is_within_promise_of_five_nodes(&self) -> bool {
+    fn is_within_promise(&self) -> bool {
         self.count_faults(|_| true) <= 2
             || match self.count_faults(Fault::erases_all_evidence) {
                 0 => true,
@@ -197,7 +176,6 @@ impl State {
     fn run_rejoin(&self, index: usize) -> Decision {
         let (node, config) = (self.nodes[index], ReplicationConfig::default());
         let mut rejoin = Rejoin::new(index as u64, 1, Generation::default(), &config);
-        let copy_nodes = self.find_copy_nodes();
         // No decision may depend on how long a voter has been silent beyond the term timeout.
         let decisions = [0, 10, 1 << 30].map(Duration::from_secs).map(|time| {
             let generation = rejoin.begin_round(node.get_evidence().freshness);
@@ -214,10 +192,7 @@ impl State {
                 answers: peers
                     .map(|(id, peer)| (id, peer.create_answer(generation)))
                     .collect(),
-                delegated_marks: (copy_nodes.iter())
-                    .map(|_| (OUTSIDE_NODE, self.find_outside_mark()))
-                    .collect(),
-                copy_nodes: copy_nodes.clone(),
+                delegated_marks: Default::default(),
                 silent_witness_count: 0,
                 retired_witness_count: 0,
                 is_outdated: false,
@@ -233,7 +208,6 @@ impl State {
 enum Action {
     Replicate(usize),
     Mark(usize),
-    MarkOutside,
     Acknowledge,
     Stop(usize, Fault),
     /// With `true`, the copy of the best log fails.
@@ -248,7 +222,6 @@ enum Omission {
     CommitMarks,
     TermSkip,
     LogCopy,
-    FourthCopy,
     /// The promise covers any three faults.
     Limit,
 }
@@ -260,8 +233,7 @@ impl Model for PowerCutModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let create_state = |vote_count, has_outside_mark| State {
-            has_outside_mark,
+        let create_state = |vote_count| State {
             nodes: std::array::from_fn(|index| Node {
                 term: if index < vote_count { ENTRY_TERM } else { 1 },
                 has_entry: index == 0,
@@ -269,15 +241,7 @@ impl Model for PowerCutModel {
             }),
             ..State::default()
         };
-        let outside_marks: &[_] = match self.0 {
-            None => &[None, Some(false)],
-            Some(Omission::FourthCopy) => &[Some(false)],
-            Some(_) => &[None],
-        };
-        let marks = outside_marks.iter();
-        Vec::from_iter(
-            marks.flat_map(|&mark| (3..=NODE_COUNT).map(move |count| create_state(count, mark))),
-        )
+        Vec::from_iter((3..=NODE_COUNT).map(create_state))
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -291,7 +255,6 @@ impl Model for PowerCutModel {
                 actions.extend([
                     Action::Replicate(index),
                     Action::Mark(index),
-                    Action::MarkOutside,
                     Action::Acknowledge,
                 ]);
             } else if running_count == 0 && !state.nodes[..index].contains(&state.nodes[index]) {
@@ -317,12 +280,6 @@ impl Model for PowerCutModel {
                 (state.nodes[index].has_entry && holder_count >= 3).then_some(())?;
                 state.nodes[index].has_mark = true;
             }
-            Action::MarkOutside => {
-                *state
-                    .has_outside_mark
-                    .as_mut()
-                    .filter(|_| holder_count >= 3)? = true;
-            }
             Action::Acknowledge => {
                 let matched =
                     Progress::from_iter((0..).zip(state.nodes.map(|node| node.get_last_log_id())));
@@ -333,17 +290,8 @@ impl Model for PowerCutModel {
                     Some(Omission::Confirmation) => matched.clone(),
                     _ => Progress::from_iter((0..).zip(marks)),
                 };
-                let sets = [BTreeSet::from_iter(0..NODE_COUNT as u64)];
-                let mut confirmed = find_confirmed_entry(&sets, &matched, &marked)?;
-                if let Some(nodes) = state.find_copy_nodes()
-                    && self.0 != Some(Omission::FourthCopy)
-                {
-                    let marks = state.find_outside_mark().map(|mark| (OUTSIDE_NODE, mark));
-                    let marks = BTreeMap::from_iter(marks);
-                    let copied =
-                        find_entry_with_fourth_copy(&sets, &matched, &marked, &nodes, &marks);
-                    confirmed = confirmed.min(copied?);
-                }
+                let voters = BTreeSet::from_iter(0..NODE_COUNT as u64);
+                let confirmed = find_confirmed_entry(&[voters], &matched, &marked)?;
                 state.is_acknowledged = confirmed.leader_id.term == ENTRY_TERM;
             }
             Action::Stop(index, fault) => {
@@ -395,9 +343,7 @@ impl Model for PowerCutModel {
             Property::always(DURABILITY, |model: &Self, state: &State| {
                 !state.is_acknowledged
                     || state.leader.is_none_or(|leader| leader.has_entry)
-                    || state.has_outside_mark.is_none()
-                        && !state.is_within_promise_of_five_nodes()
-                        && model.0 != Some(Omission::Limit)
+                    || !state.is_within_promise() && model.0 != Some(Omission::Limit)
             }),
             Property::always(TERM_SAFETY, |_, state: &State| {
                 let is_hidden = |node: &Node| node.has_entry && node.fault == Some(Fault::Silent);
@@ -410,8 +356,7 @@ impl Model for PowerCutModel {
                 let count_faults = |expected| state.count_faults(|fault| fault == expected);
                 !state.is_start_refused
                     || state.count_faults(|_| true) > 2
-                    || state.has_outside_mark.is_none()
-                        && count_faults(Fault::Silent) > 0
+                    || count_faults(Fault::Silent) > 0
                         && count_faults(Fault::Silent) + count_faults(Fault::BlankDrive) == 2
             }),
             Property::always(ELECTION, |model: &Self, state: &State| {
@@ -450,7 +395,6 @@ fn omitting_any_part_of_the_protocol_is_unsafe() {
     for (omission, property) in [
         (Omission::Confirmation, DURABILITY),
         (Omission::CommitMarks, DURABILITY),
-        (Omission::FourthCopy, DURABILITY),
         (Omission::Limit, DURABILITY),
         (Omission::TermSkip, TERM_SAFETY),
         (Omission::LogCopy, ELECTION),

@@ -2,13 +2,10 @@
 //!
 //! Invariant: an entry is *confirmed* once one voter more than a majority holds it, or a majority
 //! holds it and has a commit mark for it. Either way, a silent voter and two old metadata drives
-//! leave a trace of it. Under the rule of `fourth_copy`, the marks of a majority need one more node.
+//! leave a trace of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shinglefs_protocol::NodeId;
-
-use super::fourth_copy::CopyNodes;
 use crate::types::{LogId, ReplicaId};
 
 /// The last entry that each voter holds, or has marked.
@@ -24,48 +21,22 @@ fn find_reached_entry(
     (log_ids().filter(|&log_id| log_ids().filter(|&other| other >= log_id).count() >= count)).max()
 }
 
-pub(super) fn count_required_copies(voters: &BTreeSet<ReplicaId>) -> usize {
-    // After a power cut, a group of up to three voters waits for all of them in any case.
-    voters.len() / 2 + 1 + usize::from(voters.len() > 3)
-}
-
-/// Returns the last entry of which, for each of `voter_sets`, one node more than a majority has a
-/// copy or a mark. `marked` may exceed `matched`.
-pub(super) fn find_entry_with_fourth_copy(
-    voter_sets: &[BTreeSet<ReplicaId>],
-    matched: &Progress,
-    marked: &Progress,
-    nodes: &CopyNodes,
-    outside_marks: &BTreeMap<NodeId, LogId>,
-) -> Option<LogId> {
-    let mut reached = matched.clone();
-    for (&voter, &mark) in marked {
-        let log_id = reached.entry(voter).or_default();
-        *log_id = mark.max(*log_id);
-    }
-    let entries = voter_sets.iter().map(|voters| {
-        let copy_count = count_required_copies(voters);
-        let outside_nodes = nodes.list_outside_nodes(voters);
-        let outside_mark = (outside_nodes.filter_map(|node| outside_marks.get(&node))).max();
-        let with_outside_node =
-            find_reached_entry(voters, &reached, copy_count - 1).min(outside_mark.copied());
-        find_reached_entry(voters, &reached, copy_count).max(with_outside_node)
-    });
-    entries.min().flatten()
-}
-
 /// Returns the last entry that is confirmed in each of `voter_sets`. `marked` never exceeds `matched`.
 pub(super) fn find_confirmed_entry(
     voter_sets: &[BTreeSet<ReplicaId>],
     matched: &Progress,
     marked: &Progress,
 ) -> Option<LogId> {
-    let entries =
-        voter_sets.iter().map(|voters| {
-            let majority_count = voters.len() / 2 + 1;
-            find_reached_entry(voters, matched, count_required_copies(voters))
-                .max(find_reached_entry(voters, marked, majority_count))
-        });
+    let entries = voter_sets.iter().map(|voters| {
+        let majority_count = voters.len() / 2 + 1;
+        // After a power cut, a group of up to three voters waits for all of them in any case.
+        let holder_count = majority_count + usize::from(voters.len() > 3);
+        find_reached_entry(voters, matched, holder_count).max(find_reached_entry(
+            voters,
+            marked,
+            majority_count,
+        ))
+    });
     entries.min().flatten()
 }
 

@@ -6,9 +6,7 @@ use serde::{Deserialize, Serialize};
 use shinglefs_protocol::NodeId;
 
 use super::delegates::MARK_COPY_COUNT;
-use super::fourth_copy::CopyNodes;
 use super::freshness::Freshness;
-use super::quorum::count_required_copies;
 use super::{CommitMark, MarkCoverage};
 use crate::types::{LogId, ReplicaId};
 
@@ -91,10 +89,8 @@ pub(super) struct Poll<'a> {
     /// Has every voter but `replica`.
     pub results: BTreeMap<ReplicaId, PollResult>,
     pub witnesses: WitnessResult,
-    /// The marks of the delegates and other members that answered after the voters.
+    /// The marks of the delegates that answered after the voters.
     pub delegated_marks: &'a BTreeMap<NodeId, Option<LogId>>,
-    /// `Some` if the best log has established the rule of the fourth copy.
-    pub copy_nodes: Option<&'a CopyNodes>,
 }
 
 impl Poll<'_> {
@@ -117,20 +113,6 @@ impl Poll<'_> {
         }
     }
 
-    /// Whether the fourth copy of an entry that three of `voters` held would be in an answer, and
-    /// no answer from outside them has one beyond the best log.
-    pub fn are_fourth_copies_in_log(&self, voters: &BTreeSet<ReplicaId>) -> bool {
-        let log_ids = self.results.values().filter_map(|result| match result {
-            PollResult::Known { last_log_id, .. } => *last_log_id,
-            _ => None,
-        });
-        let last_log_id = log_ids.max().max(self.last_log_id);
-        count_required_copies(voters) > voters.len() / 2 + 1
-            && (self.copy_nodes).is_some_and(|nodes| {
-                nodes.are_marks_in_log(voters, self.delegated_marks, last_log_id)
-            })
-    }
-
     /// Whether no silent node can hold the only record of what a majority of `voters` has acknowledged.
     fn is_voter_set_covered(&self, voters: &BTreeSet<ReplicaId>, are_leaders_silent: bool) -> bool {
         let has_result =
@@ -140,14 +122,11 @@ impl Poll<'_> {
             false => WitnessResult::Answered,
         };
         // A node whose drives are all old leaves no evidence. Beside silent voters, one such node is
-        // assumed, unless fourth copies would reveal it. Witnesses hide a majority with it only if
-        // they are two.
+        // assumed. Witnesses hide a majority with it only if they are two.
         let min_old_count = match witnesses {
             WitnessResult::Pending => return false,
             _ if has_result(PollResult::Pending) => return false,
-            _ if has_result(PollResult::Silent) => {
-                usize::from(!self.are_fourth_copies_in_log(voters))
-            }
+            _ if has_result(PollResult::Silent) => 1,
             WitnessResult::Silent { active_count } => usize::from(active_count >= 2),
             WitnessResult::Answered => return true,
         };
@@ -173,21 +152,18 @@ impl Poll<'_> {
         let mut marks = answers
             .iter()
             .filter_map(|answer| answer.as_ref()?.commit_mark);
-        // A fourth copy may be the only trace, also for a replica that takes itself for current.
-        let are_outside_marks_in_log =
-            self.has_confirmed_leader() || self.delegated_marks.values().copied().all(is_in_log);
-        are_outside_marks_in_log
-            && marks.all(|CommitMark { log_id, delegates }| {
-                let silent_nodes = (delegates.list_nodes())
-                    .filter(|node| !self.delegated_marks.contains_key(node));
-                // A leader has every committed entry of the earlier terms, and all that it has confirmed.
-                let is_superseded = self.has_confirmed_leader()
-                    || last_log_id.is_some_and(|(term, _)| term > log_id.leader_id.term);
-                is_in_log(Some(log_id))
-                    && (is_superseded
-                        || silent_nodes.count() < MARK_COPY_COUNT
-                        || are_delegates_optional)
-            })
+        marks.all(|CommitMark { log_id, delegates }| {
+            let (answered, silent): (Vec<_>, Vec<_>) = (delegates.list_nodes())
+                .map(|node| self.delegated_marks.get(&node))
+                .partition(Option::is_some);
+            // A leader has every committed entry of the earlier terms, and all that it has confirmed.
+            let is_superseded = self.has_confirmed_leader()
+                || last_log_id.is_some_and(|(term, _)| term > log_id.leader_id.term);
+            is_in_log(Some(log_id))
+                && (is_superseded
+                    || (silent.len() < MARK_COPY_COUNT || are_delegates_optional)
+                        && answered.into_iter().flatten().copied().all(is_in_log))
+        })
     }
 
     /// Returns the minimum state, or `None` if the replica must poll again.

@@ -3,8 +3,7 @@
 //! Invariant: a replica that starts without a matching log mark takes part in Raft only once each
 //! majority of its voters includes a peer that has stored its new generation. A log mark that a
 //! former host has kept is then contradicted by any such majority. Until every voter has stored the
-//! generation, the node's data drives hold it too. Under the rule of `fourth_copy`, silent voters need
-//! not store it: the marks on other nodes contradict such a log mark instead.
+//! generation, the node's data drives hold it too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +11,6 @@ use std::time::Duration;
 use shinglefs_protocol::NodeId;
 
 use super::MarkCoverage;
-use super::fourth_copy::CopyNodes;
 use super::freshness::{Freshness, Generation};
 use super::rules::{Evidence, MinState, Poll, PollResult, WitnessResult};
 use crate::ReplicationConfig;
@@ -43,10 +41,8 @@ pub(super) struct Round {
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
     /// Has every voter but the replica itself.
     pub answers: BTreeMap<ReplicaId, Answer>,
-    /// The marks of the delegates and other members that answered after the voters.
+    /// The marks of the delegates that answered after the voters.
     pub delegated_marks: BTreeMap<NodeId, Option<LogId>>,
-    /// `Some` if the best log has established the rule of the fourth copy.
-    pub copy_nodes: Option<CopyNodes>,
     pub silent_witness_count: usize,
     /// The silent witnesses that were removed, lost or draining.
     pub retired_witness_count: usize,
@@ -165,7 +161,6 @@ impl Rejoin {
             voter_sets: &round.voter_sets,
             results,
             delegated_marks: &round.delegated_marks,
-            copy_nodes: round.copy_nodes.as_ref(),
             witnesses: match round.silent_witness_count {
                 0 => WitnessResult::Answered,
                 _ if round.start_time < self.silence_timeout => WitnessResult::Pending,
@@ -189,7 +184,8 @@ impl Rejoin {
             return Decision::Start(min_state);
         }
         // Without the map, former voters cannot tell that the group has moved on without them.
-        if round.is_map_pending && !poll.has_confirmed_leader() || !self.is_generation_stored(&poll)
+        if round.is_map_pending && !poll.has_confirmed_leader()
+            || !self.is_generation_stored(&round.voter_sets)
         {
             return Decision::PollAgain;
         }
@@ -214,15 +210,11 @@ impl Rejoin {
         self.informed_peers.extend(is_informed.then_some(peer));
     }
 
-    fn is_generation_stored(&self, poll: &Poll) -> bool {
-        poll.voter_sets.iter().all(|voters| {
-            let may_omit_silent_voters = poll.are_fourth_copies_in_log(voters);
+    fn is_generation_stored(&self, voter_sets: &[BTreeSet<ReplicaId>]) -> bool {
+        voter_sets.iter().all(|voters| {
             let mut uninformed = voters.difference(&self.informed_peers);
             uninformed.clone().count() <= voters.len() / 2
-                || uninformed.all(|voter| {
-                    *voter == self.replica
-                        || may_omit_silent_voters && poll.results[voter] == PollResult::Silent
-                })
+                || uninformed.all(|voter| *voter == self.replica)
         })
     }
 

@@ -1,3 +1,4 @@
+# Expected violation: ^with 10 of 12 nodes running, mkdir is pending
 # Bug: K686
 """Two voters are down, a third node reboots and returns, and the shard stays without a leader.
 

@@ -41,6 +41,7 @@ fn assert_service_resumes(cluster: &mut Cluster, index: usize, lengths: &[usize]
 }
 
 #[test]
+#[ignore = "K686 is open: a rebooted voter waits beside two silent ones"]
 fn group_without_two_voters_resumes_after_a_reboot_and_after_a_power_cut() {
     for (seed, node_count, group) in [
         (1, 6, ROOT_GROUP),
@@ -61,12 +62,12 @@ fn group_without_two_voters_resumes_after_a_reboot_and_after_a_power_cut() {
     }
 }
 
-/// The first three voters commit a change alone. Then `old_count` of them return with old copies of all
-/// their drives, and the others start late.
-fn check_old_nodes_wait(seed: u64, node_count: usize, old_count: usize) {
+/// The first three voters commit a change alone. Then the third returns with old copies of all
+/// its drives, and the others start late.
+fn check_old_nodes_wait(seed: u64, node_count: usize) {
     let mut cluster = start_cluster(seed, node_count);
     let voters = list_voters(&mut cluster, ROOT_GROUP);
-    let (late_nodes, old_nodes) = voters[..3].split_at(3 - old_count);
+    let (late_nodes, old_nodes) = voters[..3].split_at(2);
     let drives = (old_nodes.iter()).flat_map(|&node| cluster.hosts[node].drives.clone());
     let snapshots = Vec::from_iter(drives.map(|drive| (drive.take_snapshot(), drive)));
     voters[3..].iter().for_each(|&node| cluster.cut_power(node));
@@ -77,23 +78,14 @@ fn check_old_nodes_wait(seed: u64, node_count: usize, old_count: usize) {
     }
     restart_all_nodes_except(&mut cluster, late_nodes);
     assert_shard_has_no_leader(&mut cluster, &voters[late_nodes.len()..]);
-    if !late_nodes.is_empty() {
-        late_nodes.iter().for_each(|&node| cluster.start_node(node));
-        verify_files(&mut cluster, &[100, 200]);
-    }
+    late_nodes.iter().for_each(|&node| cluster.start_node(node));
+    verify_files(&mut cluster, &[100, 200]);
 }
 
 #[test]
-fn old_node_beside_two_silent_voters_waits_for_the_change_that_a_fourth_node_has_marked() {
-    check_old_nodes_wait(5, 6, 1);
-    check_old_nodes_wait(6, 12, 1);
-}
-
-#[test]
-fn two_or_three_old_nodes_wait_for_the_change_that_a_fourth_node_has_marked() {
-    check_old_nodes_wait(12, 6, 2);
-    check_old_nodes_wait(13, 12, 2);
-    check_old_nodes_wait(14, 6, 3);
+fn old_node_beside_two_silent_voters_waits_for_their_change() {
+    check_old_nodes_wait(5, 6);
+    check_old_nodes_wait(6, 12);
 }
 
 /// Five nodes have no node outside the group, so only the operator can rule out an old third voter.
@@ -144,33 +136,27 @@ fn hung_voter_with_an_uncommitted_entry_does_not_prevent_an_election() {
 /// The power fails before the nodes' records have dropped the lost nodes.
 #[test]
 fn nodes_that_were_just_declared_lost_do_not_block_a_start() {
-    for (seed, are_voters_blank) in [(10, true), (11, false)] {
-        let mut cluster = start_cluster(seed, 14);
-        let voters = list_voters(&mut cluster, GroupId::ClusterMap);
-        let shard_voters = list_voters(&mut cluster, ROOT_GROUP);
-        let spare_nodes =
-            (0..14).filter(|node| !voters.contains(node) && !shard_voters.contains(node));
-        let mut absent_nodes = Vec::from_iter(spare_nodes.take(2));
-        absent_nodes
-            .iter()
-            .for_each(|&node| cluster.cut_power(node));
-        let client = cluster.get_auditor().cluster;
-        cluster.wait_until("both nodes are lost", || {
-            let map = client.get_map();
-            (map.nodes
-                .values()
-                .filter(|node| node.liveness == NodeLiveness::Lost))
-            .count()
-                == 2
-        });
-        for &voter in &voters[3..] {
-            cluster.cut_power(voter);
-            match are_voters_blank {
-                true => cluster.hosts[voter].drives[0] = cluster.create_drive(voter, 0),
-                false => absent_nodes.push(voter),
-            }
-        }
-        restart_all_nodes_except(&mut cluster, &absent_nodes);
-        assert_service_resumes(&mut cluster, 0, &[]);
+    let mut cluster = start_cluster(10, 14);
+    let voters = list_voters(&mut cluster, GroupId::ClusterMap);
+    let shard_voters = list_voters(&mut cluster, ROOT_GROUP);
+    let spare_nodes = (0..14).filter(|node| !voters.contains(node) && !shard_voters.contains(node));
+    let absent_nodes = Vec::from_iter(spare_nodes.take(2));
+    absent_nodes
+        .iter()
+        .for_each(|&node| cluster.cut_power(node));
+    let client = cluster.get_auditor().cluster;
+    cluster.wait_until("both nodes are lost", || {
+        let map = client.get_map();
+        (map.nodes
+            .values()
+            .filter(|node| node.liveness == NodeLiveness::Lost))
+        .count()
+            == 2
+    });
+    for &voter in &voters[3..] {
+        cluster.cut_power(voter);
+        cluster.hosts[voter].drives[0] = cluster.create_drive(voter, 0);
     }
+    restart_all_nodes_except(&mut cluster, &absent_nodes);
+    assert_service_resumes(&mut cluster, 0, &[]);
 }

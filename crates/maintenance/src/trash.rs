@@ -29,6 +29,8 @@ const CONCURRENCY: usize = 256;
 const VERIFICATION_CONCURRENCY: usize = 16;
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const DESCRIPTION_BATCH_LENGTH: usize = 1024;
+/// Reservations keep back more space than their length.
+const SPACE_MARGIN_DIVISOR: u64 = 16;
 /// A longer pause separates two deletions. One `rm` pauses at most for a failover or a session's timeout.
 const MAX_DELETION_PAUSE: Duration = Duration::from_secs(60);
 
@@ -410,36 +412,53 @@ impl RestorePlan {
     }
 }
 
-/// Returns whether a file has returned without its reservation, because only its data fits.
+/// Returns the bytes, with the reserved ones, of the deleted files among `entries`.
+async fn get_deleted_bytes(
+    cluster: &ClusterClient,
+    entries: impl Iterator<Item = &TrashEntry>,
+) -> Result<BTreeMap<InodeId, u64>> {
+    let files =
+        entries.filter(|entry| entry.target.kind == FileKind::Regular && !entry.name.is_empty());
+    let attributes =
+        describe_trash(cluster, files.map(|entry| entry.target.inode).collect()).await?;
+    Ok((attributes.into_values().flatten())
+        .filter(|file| file.link_count == 0)
+        .map(|file| (file.inode, file.allocated_bytes))
+        .collect())
+}
+
+/// Whether the reservation of one file could take the space that the data of another needs.
+async fn is_space_contended(
+    cluster: &ClusterClient,
+    deleted_bytes: &BTreeMap<InodeId, u64>,
+) -> bool {
+    let total_bytes: u64 = deleted_bytes.values().sum();
+    deleted_bytes.len() > 1
+        && total_bytes + total_bytes / SPACE_MARGIN_DIVISOR
+            > cluster.fetch_usage().await.available_bytes()
+}
+
+/// Drops the file's reservation if `options` say so, or if only its data fits. Returns whether it has asked for that.
 async fn restore_entry(
     cluster: &ClusterClient,
     sessions: &Sessions,
     entry: &TrashEntry,
-    directory_time: Option<Timestamp>,
+    mut options: RestoreOptions,
 ) -> Result<bool> {
-    let create_request = |drops_reservation| RestoreEntry {
-        parent: entry.parent,
-        time_ns: entry.time_ns,
-        name: entry.name.clone(),
-        options: (cluster.get_map().active_protocol_version >= PROTOCOL_VERSION_10).then_some(
-            RestoreOptions {
-                directory_time,
-                drops_reservation,
-            },
-        ),
-    };
-    let inode = entry.target.inode;
-    let get_allocated_bytes = async || {
-        let attributes = describe_trash(cluster, vec![inode]).await?[&inode];
-        Result::<_>::Ok(attributes.map(|attributes| attributes.allocated_bytes))
-    };
-    match sessions.mutate(create_request(false)).await {
-        Err(Error::File(FileError::NoSpace)) if create_request(true).options.is_some() => {
-            let deleted_bytes = get_allocated_bytes().await?;
-            sessions.mutate(create_request(true)).await?;
-            Ok(get_allocated_bytes().await? < deleted_bytes)
+    let has_options = cluster.get_map().active_protocol_version >= PROTOCOL_VERSION_10;
+    loop {
+        let request = RestoreEntry {
+            parent: entry.parent,
+            time_ns: entry.time_ns,
+            name: entry.name.clone(),
+            options: has_options.then_some(options),
+        };
+        match sessions.mutate(request).await {
+            Err(Error::File(FileError::NoSpace)) if has_options && !options.drops_reservation => {
+                options.drops_reservation = true;
+            }
+            result => return result.map(|()| has_options && options.drops_reservation),
         }
-        result => result.map(|()| false),
     }
 }
 
@@ -462,26 +481,33 @@ pub async fn restore_path(
     };
     let mut suspect_files = Vec::new();
     let first_removals = &plan.find_first_removals();
+    let deleted_bytes = get_deleted_bytes(cluster, plan.levels.iter().flatten()).await?;
+    let drops_reservation = is_space_contended(cluster, &deleted_bytes).await;
     for (depth, level) in std::mem::take(&mut plan.levels).into_iter().enumerate() {
         let damaged_inodes = list_damaged_inodes(cluster, &level).await?;
         let restorations = stream::iter(level).map(|entry| async move {
             let directory_time =
                 (first_removals.get(&entry.target.inode)).and_then(|removal| removal.1);
+            let options = RestoreOptions {
+                directory_time,
+                drops_reservation,
+            };
             match entry.name.is_empty() {
                 true => (Err(FileError::NotFound.into()), entry),
                 false => (
-                    restore_entry(cluster, sessions, &entry, directory_time).await,
+                    restore_entry(cluster, sessions, &entry, options).await,
                     entry,
                 ),
             }
         });
+        let mut unreserved_files = Vec::new();
         let mut results = restorations.buffered(CONCURRENCY);
         while let Some((result, entry)) = results.next().await {
             match result {
                 Ok(is_reservation_dropped) => {
                     summary.restored_count += 1;
-                    if is_reservation_dropped {
-                        summary.unreserved_paths.push(plan.get_path(&entry));
+                    if is_reservation_dropped && deleted_bytes.contains_key(&entry.target.inode) {
+                        unreserved_files.push(entry.clone());
                     }
                     if damaged_inodes.contains(&entry.target.inode) {
                         suspect_files.push((entry.target.inode, plan.get_path(&entry)));
@@ -489,6 +515,14 @@ pub async fn restore_path(
                 }
                 Err(Error::File(error)) => summary.failures.push((plan.get_path(&entry), error)),
                 Err(error) => return Err(error),
+            }
+        }
+        let inodes = unreserved_files.iter().map(|entry| entry.target.inode);
+        let attributes = describe_trash(cluster, inodes.collect()).await?;
+        for entry in &unreserved_files {
+            let inode = entry.target.inode;
+            if attributes[&inode].is_some_and(|file| file.allocated_bytes < deleted_bytes[&inode]) {
+                summary.unreserved_paths.push(plan.get_path(entry));
             }
         }
         if depth < name_count && !summary.failures.is_empty() {

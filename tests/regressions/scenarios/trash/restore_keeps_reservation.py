@@ -40,8 +40,10 @@ def check_cluster(cluster):
     assert wait_until(lambda: get_available_bytes(mount) < reserved_bytes, 60)
     if IS_CONTROL:
         return None
+    write_file(f"{mount}/index", DATA)
+    os.unlink(f"{mount}/index")
     remove_file()
-    cluster.check_admin("trash restore", path)
+    cluster.check_admin("trash restore --all", mount)
     if (actual := count_blocks(other_path)) != expected:
         return f"the restored file has {actual} blocks, expected {expected}"
     if not wait_until(lambda: get_available_bytes(mount) < reserved_bytes, 60):

@@ -64,6 +64,8 @@ Two of its reads avoided a drive for 1.5 s beside two new faults, probably one t
 
 **Seed 38 still fails on 2123a3de**, which has the larger moves and other changes of timing. Of the 13 other seeds below 50 with 12 nodes at 85% or any size at 90%, 10 passed, and the others were stopped early.
 
+Of the seeds 0 to 49, only 38 failed on the code of 2e468c49 (37 seeds) and 3c2f6bad (the other 13, and 38 again).
+
 Two causes remain, on 12 nodes at 85% to 90%:
 
 - When a fault begins, the running copies hold all empty zones, and their destinations are on the faulty nodes. They take about 4 s in seed 38, and probably longer in seed 139. Writers get nothing meanwhile. Not tried: cancelling such a copy, and resetting its destination at once.

@@ -17,6 +17,10 @@ At 94% full, a `close` still waited after 143 s. In the simulator, 1 of 7 such s
 
 See [backed-credit.md](../backed-credit.md).
 
+## What remains
+
+The same test saw calls wait for 45 s above 92% without a fault. That was not reproduced. Both causes above need a restart, so they do not explain it.
+
 ## Tests
 
 `simulator::space_waits::accepted_writes_commit_while_nodes_restart`.

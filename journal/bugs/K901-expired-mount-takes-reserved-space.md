@@ -30,6 +30,8 @@ If the space is gone, that mount's `fsync` waits for a deletion, and its further
 
 A new leader of the shard does not know that a session waits, and lets it write.
 
+The subtraction also applies to a reserved file that the mount only reads, so its writes to other files then take that space. `space/expired_reader_takes_no_reserved_space` shows it. No fix was tried.
+
 ## Cost
 
 A field of protocol version 10, so the fix takes effect with `upgrade finalize`.

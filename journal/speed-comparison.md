@@ -145,3 +145,20 @@ The runs had 4, 4 and 263 s of steal with 7321e86e, and 4, 6 and **3,989 s** wit
 - **Beside `samples`**, the readers' p99 is a quarter, and the competitor gets a third more. The slowest reader's 32% of K511 did not occur with 7321e86e either, so these runs cannot confirm that it is fixed.
 - **With faults**, no run on a quiet host exceeded 1.5 s with any commit. These runs of ten rounds are too short for the cleaner's backlog, and the round with the paused leader fell into the disturbed run.
 - Without drive timing, stream reads are 8% and small reads 5% slower in both pairs. That is about the range of 7321e86e's six runs above, so it is a lead and no result.
+
+## The later bug fixes: 3c2f6bad against 335ab598
+
+335ab598 aged the model. `standard` had four rounds and `--competitor samples,writes` three, at the same time on 16 cores each. No run had over 5 s of steal.
+
+| Load | 335ab598 | 3c2f6bad |
+|---|---|---|
+| `standard` | 0.67 0.66 0.63 0.57 | 0.64 0.64 0.65 0.56 |
+| | 0.64 0.63 0.58 0.65 | 0.61 0.62 0.59 0.56 |
+| | 0.71 0.58 0.59 0.57 | 0.67 0.71 0.64 0.62 |
+| `--competitor samples,writes` | 4.87 0.86 0.84 | 5.45 1.32 0.89 |
+| | 4.70 1.18 0.75 | 6.63 1.78 0.91 |
+| | 3.48 1.97 0.74 | 3.34 1.13 1.05 |
+| Their readers' worst 10 s | 83.0, 80.0, 78.6% | 84.1, 91.1, 78.9% |
+| Their readers' p99 | 0.30, 0.25, 0.25 | 0.71, 0.65, 0.53 |
+
+The job alone is unchanged. Beside the competitor, the third checkpoint is about a fifth slower, and the readers' p99 has more than doubled. The throttle of K510 has moved before the acceptance of bytes, which is the likely cause, but the changes were not measured singly. The first checkpoint misses its target of 3 s with both commits.

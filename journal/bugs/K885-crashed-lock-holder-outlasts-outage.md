@@ -23,3 +23,5 @@ A `SIGKILL` during a normal exit leaves no trace, so that exit still waits. An u
 ## Tests
 
 `signals/crashed_lock_holder_ends_during_outage`.
+
+An independent review found a further cost. With stalled drives, a crashed holder with buffered writes is reaped after 1.5 s, and its lock stays held until their commit. 7321e86e does that only after `SIGKILL`.

@@ -22,7 +22,7 @@ Bytes that were promised before the outage can exceed the other nodes.
 
 - A reservation of all available bytes needs all nodes. No placement helps: ten of twelve nodes have five sixths of the zones. Only refusing `fallocate` above that share would, which is 60% on ten nodes.
 - Two nodes that fail during the last segments of a fill take the tails of all shards with them. Each shard with accepted bytes then needs three zones, and 12 small drives reserve ten for rebuilds. With the outage at 70% to 80% of a capacity of which 85% is usable, 4 of 10 seeds failed. Two of them were [K572](K572-close-waits-beside-restarts.md)'s stalled copy.
-- Reservations during an outage count the absent nodes too ([K852](K852-fallocate-fails-beside-absent-node.md)). With two nodes down, calls of 16 MiB reserved 87 to 90% of the capacity, and the write of file 30 of 32 waited. `tests/regressions/run -m K415` shows it.
+- A small reservation during an outage does not count the earlier ones. With two nodes down, calls of 16 MiB reserved 87 to 90% of the capacity, and the write of file 30 of 32 waited. `tests/regressions/run -m K415` shows it.
 
 ## Tests
 

@@ -24,7 +24,7 @@ If that shard stays down for 60 s, such a `fallocate` fails with `ENOSPC`.
 
 That left writes, which still took the late shard's reserved space. Stopping all writers was rejected, because one shard's outage would stop the cluster.
 
-The map's group now records each shard's reserved bytes, and the substitute report has them. While one exists, credit is granted only for the writable segments and the reported garbage ([K853](K853-late-shard-and-reservation-stop-writers.md)) beyond all reservations. Live bytes need no record, because their zones are not writable; `statfs` shows them as free until the shard reports.
+The map's group now records each shard's reserved bytes, and the substitute report has them. While one exists, credit is granted only for the writable segments beyond all reservations. Live bytes need no record, because their zones are not writable; `statfs` shows them as free until the shard reports.
 
 A record is a change of the map, so it follows only a rise by 1% of the capacity divided by the shard count, or a fall to half. It trails the `fallocate` by a report, so a power cut in that second loses it. It needs `upgrade finalize`.
 

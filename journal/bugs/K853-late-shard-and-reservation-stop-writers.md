@@ -12,14 +12,16 @@ All nodes started except three voters of one shard. With 40% live and 20% reserv
 
 The fix of [K723](K723-unreported-shard-counts-as-empty.md) granted only the writable segments beyond all reservations. The cleaner stops at its target, which was below them.
 
-## Fix
+## Failed attempt
+
+It is open. d8758560 had the change below, together with those for K852 to K854, and was undone: with it, reserved writes stalled for 120 s in seed 2 of `accepted_and_reserved_bytes_commit_after_random_calls_at_a_limit`. The cause was not traced, so the change may only have moved the timing.
 
 The garbage that the other shards report counts too, less the usual margin. It cannot include live bytes of the late shard. Raising the cleaner's target was rejected, because writers would wait until it had freed all reserved bytes.
 
-## Cost
+## Its cost
 
 The late shard's own garbage is unknown, so writers still wait if only that covers the reservations.
 
 ## Tests
 
-`tests/regressions/run -m K853`. `reservation_of_a_late_shard_keeps_its_space` checks the opposite bound.
+`tests/regressions/run -m K853`, marked.

@@ -86,16 +86,7 @@ impl CopyWriter {
             true => AllocationClass::Repair,
             false => AllocationClass::Foreground,
         };
-        // A copy of unknown length must leave the reserve, on which the writers' credit depends.
-        let mut attempt =
-            (self.write_copy(group, zones.incomplete_zones, AllocationClass::Foreground)).await;
-        if let Ok(Attempt::Incomplete { zone_count, .. }) = attempt {
-            let reused_zones = self.store.list_group_zones(group).await?.incomplete_zones;
-            if zone_count <= reused_zones.len() + self.count_spare_zones(class) {
-                attempt = self.write_copy(group, reused_zones, class).await;
-            }
-        }
-        let result = match attempt {
+        let result = match self.write_copy(group, zones.incomplete_zones, class).await {
             Ok(Attempt::Incomplete { zone_count, error }) => {
                 match self.copy_to_full_node(group, zone_count).await {
                     Ok(false) => Err(error),
@@ -110,11 +101,6 @@ impl CopyWriter {
             }
         }
         result
-    }
-
-    fn count_spare_zones(&self, class: AllocationClass) -> usize {
-        let counts = self.store.list_spare_counts(class);
-        counts.map(|count| count.max(0) as usize).sum()
     }
 
     async fn write_copy(
@@ -164,13 +150,17 @@ impl CopyWriter {
     /// Returns whether it has.
     async fn copy_to_full_node(&self, group: GroupId, zone_count: usize) -> Result<bool> {
         let zones = self.store.list_group_zones(group).await?;
+        let count_spare_zones = |class| {
+            let counts = self.store.list_spare_counts(class);
+            counts.map(|count| count.max(0) as usize).sum::<usize>()
+        };
         let Some(header) = zones.header.filter(|_| {
-            zone_count <= zones.count_zones() + self.count_spare_zones(AllocationClass::Repair)
+            zone_count <= zones.count_zones() + count_spare_zones(AllocationClass::Repair)
         }) else {
             return Ok(false);
         };
         let reused_zones = zones.incomplete_zones;
-        if zone_count <= reused_zones.len() + self.count_spare_zones(AllocationClass::Clean) {
+        if zone_count <= reused_zones.len() + count_spare_zones(AllocationClass::Clean) {
             let attempt = self.write_copy(group, reused_zones, AllocationClass::Clean);
             return Ok(matches!(attempt.await?, Attempt::Stored));
         }

@@ -18,10 +18,6 @@ const CLEANER_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct SpaceBacking {
     /// The available bytes that the cleaner can turn into segments without an absent node.
     pub trusted_bytes: u64,
-    /// The same once the absent nodes have returned.
-    pub eventual_bytes: u64,
-    /// The yield of the garbage that shards have reported, without the margin.
-    pub reclaimable_bytes: u64,
     /// The segments that writers can open now.
     pub segment_count: u64,
     /// The file bytes of one segment.
@@ -40,16 +36,10 @@ impl SpaceBacking {
                 .any(|shard| can_free_zones(shard) || shard.trash.retained_segment_count > 0)
                 && (usage.shards.iter())
                     .all(|shard| shard.allocation.longest_wait < CLEANER_STALL_TIMEOUT);
-        let absent_bytes = estimate_absent_bytes(usage, map);
-        let usable_bytes = (usage.get_reported_available_bytes()).saturating_sub(margin_bytes);
-        let reclaimable_count = usage.sum_shards(|shard| shard.maintenance.reclaimable_zone_count)
-            / (data_column_count + PARITY_COLUMN_COUNT) as u64;
         Self {
-            trusted_bytes: usable_bytes.saturating_sub(absent_bytes)
+            trusted_bytes: (usage.get_reported_available_bytes())
+                .saturating_sub(margin_bytes + estimate_absent_bytes(usage, map))
                 * u64::from(is_cleaner_trusted),
-            // An absent node can be the reason for which the cleaner stalls.
-            eventual_bytes: usable_bytes * u64::from(is_cleaner_trusted || absent_bytes > 0),
-            reclaimable_bytes: (reclaimable_count * segment_bytes).saturating_sub(margin_bytes),
             segment_count: match usage.writable_segment_count {
                 0 => has_last_resort_segment(usage, data_column_count).into(),
                 count => count,

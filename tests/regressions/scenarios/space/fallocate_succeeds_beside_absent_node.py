@@ -1,3 +1,4 @@
+# Possible violation: fallocate of \d+ available bytes gave ENOSPC
 # Bug: K852
 """With one of twelve nodes down at 79%, `fallocate` of 60% of the available bytes does not fail.
 

@@ -1,3 +1,4 @@
+# Possible violation: a write to shard 0 is pending after
 # Bug: K853
 """A shard that does not start stops no writer of another shard, also beside a reservation.
 

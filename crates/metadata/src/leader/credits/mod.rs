@@ -31,7 +31,7 @@ use super::capacity::MemoryLevel;
 use super::context::LeaderContext;
 use crate::state::ShardState;
 use requirement::{AppendClaims, compute_requirement};
-use space_share::{SETTLING_SAMPLE_COUNT, SpaceShare};
+use space_share::SpaceShare;
 use table::{CreditTable, Requirement, WaiterId};
 
 /// The summary of the free space reflects a deletion within this time.
@@ -59,8 +59,6 @@ pub struct CreditService {
     table: Mutex<CreditTable>,
     /// Locked after `table`.
     append_claims: Mutex<AppendClaims>,
-    /// The shard's reserved bytes in each of the last seconds. Locked last.
-    reservation_samples: Mutex<[u64; SETTLING_SAMPLE_COUNT]>,
     creation_count: AtomicU64,
     /// Starts an exchange with the root's shard now.
     pub demand_added: Notify,
@@ -79,7 +77,6 @@ impl CreditService {
                     .read(|state| CreditTable::new(state.quota_table(), published_bytes)),
             ),
             append_claims: Mutex::default(),
-            reservation_samples: Mutex::default(),
             creation_count: AtomicU64::default(),
             demand_added: Notify::default(),
             allotment_raised: Notify::default(),
@@ -97,9 +94,7 @@ impl CreditService {
         let mut table = self.table.lock();
         self.context.group.read(|state| {
             let report = state.get_report();
-            let samples = *self.reservation_samples.lock();
-            let settled_bytes = samples.into_iter().min().unwrap_or(0);
-            let mut space = SpaceShare::from_usage(&usage, &map, &report, settled_bytes);
+            let mut space = SpaceShare::from_usage(&usage, &map, &report);
             space.add_open_segments(
                 state.segments.list_open_segments().map(AsRef::as_ref),
                 self.context.shard,
@@ -245,9 +240,6 @@ impl CreditService {
         let are_all_reported = self.context.soft_state.lock().handles.are_all_asserted();
         self.access_credits(|table, state| {
             table.remove_expired(|id| state.sessions.get_mount_id(id).is_ok(), Instant::now());
-            let mut samples = self.reservation_samples.lock();
-            samples.rotate_right(1);
-            samples[0] = state.get_report().fallocated_bytes;
             if are_all_reported {
                 table.release_inherited_credit();
             }

@@ -8,11 +8,9 @@ use shinglefs_protocol::segment::{Segment, Stream};
 use shinglefs_protocol::{BLOCK_PAYLOAD_BYTES, ShardId};
 
 /// Reservations use up a share at once, and each summary renews it before it has the other shards' latest
-/// grants. A shard's recently reserved bytes therefore reduce its share, down to this fraction. With a larger
+/// grants. A shard's reserved bytes therefore reduce its share, down to this fraction. With a larger
 /// one, those grants can sum to more than the available bytes.
 const RESERVING_SHARE_DIVISOR: u64 = 4;
-/// A reservation is recent for this many seconds, less at most one.
-pub const SETTLING_SAMPLE_COUNT: usize = 4;
 /// Exceeds the time in which a waiting request reaches the other shards, and their next reports return.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(600);
 
@@ -25,12 +23,7 @@ pub struct SpaceShare {
     pub deliverable_bytes: u64,
     /// The part of that which the other shards have not granted, and do not wait for since earlier.
     pub unclaimed_bytes: u64,
-    /// `deliverable_bytes` once the absent nodes have returned. It limits a large reservation, because an
-    /// outage must not refuse one, and one that waited for a node would stop the other shards' writers.
-    pub reservable_bytes: u64,
-    /// The part of that which corresponds to `unclaimed_bytes`.
-    pub unclaimed_reservable_bytes: u64,
-    /// The part of `unclaimed_bytes` which the other shards do not grant unless they first publish a waiting write.
+    /// The part of that which they do not grant unless they first publish a waiting write.
     pub exclusive_bytes: u64,
     /// The bytes of the writes that wait on the other shards.
     pub remote_waiting_bytes: u64,
@@ -68,14 +61,8 @@ fn is_placeholder(usage: &ClusterUsage, report: &ShardReport) -> bool {
 }
 
 impl SpaceShare {
-    /// `current` is the shard's report now, which may be ahead of that in `usage`. The other shards have
-    /// known of `settled_bytes` of its reservations for longer than their reports take.
-    pub fn from_usage(
-        usage: &ClusterUsage,
-        map: &ClusterMap,
-        current: &ShardReport,
-        settled_bytes: u64,
-    ) -> Self {
+    /// `current` is the shard's report now, which may be ahead of that in `usage`.
+    pub fn from_usage(usage: &ClusterUsage, map: &ClusterMap, current: &ShardReport) -> Self {
         let published = usage.shards.get(usize::from(current.shard.0));
         let get_used_bytes = |report: &ShardReport| report.live_bytes + report.fallocated_bytes;
         let growth_bytes =
@@ -90,26 +77,17 @@ impl SpaceShare {
             .any(|report| report.shard != current.shard && is_placeholder(usage, report));
         let SpaceBacking {
             trusted_bytes,
-            eventual_bytes,
-            reclaimable_bytes,
             segment_count: writable_count,
             segment_bytes,
         } = SpaceBacking::from_usage(usage, map);
+        let trusted_bytes = trusted_bytes * u64::from(!has_unknown_shard);
         let shard_count = map.shards.len().max(1) as u64;
         let available_bytes = usage.get_reported_available_bytes();
-        let writable_bytes = writable_count * segment_bytes;
-        let (trusted_bytes, known_bytes) = match has_unknown_shard {
-            // `available_bytes` include its live bytes, so only writable segments and reported garbage count.
-            true => (
-                trusted_bytes.min(reclaimable_bytes),
-                (reclaimable_bytes + writable_bytes)
-                    .saturating_sub(usage.sum_shards(|report| report.fallocated_bytes))
-                    .min(available_bytes),
-            ),
-            false => (trusted_bytes, available_bytes),
-        };
-        let deliverable_bytes = known_bytes.min(trusted_bytes + writable_bytes);
-        let reservable_bytes = known_bytes.min(eventual_bytes + writable_bytes);
+        // `available_bytes` then include live bytes, so only the writable segments back the reservations.
+        let fallocated_bytes =
+            usage.sum_shards(|report| report.fallocated_bytes) * u64::from(has_unknown_shard);
+        let deliverable_bytes = available_bytes
+            .min((trusted_bytes + writable_count * segment_bytes).saturating_sub(fallocated_bytes));
         // Shards cannot share a segment. Of those that only wait, the one with the oldest request goes first.
         let get_rank = |shard, report: Option<&ShardReport>| {
             (
@@ -141,13 +119,10 @@ impl SpaceShare {
         let unclaimed_bytes = deliverable_bytes
             .saturating_sub(claimed_bytes)
             .min(trusted_bytes + unclaimed_count * segment_bytes);
-        let unclaimed_reservable_bytes = reservable_bytes
-            .saturating_sub(claimed_bytes)
-            .min(eventual_bytes + unclaimed_count * segment_bytes);
         let exclusive_bytes = unclaimed_bytes
             .min(deliverable_bytes / shard_count)
             .min(trusted_bytes / shard_count + writable_count / shard_count * segment_bytes);
-        let withheld_bytes = (current.fallocated_bytes.saturating_sub(settled_bytes))
+        let withheld_bytes = (current.fallocated_bytes)
             .min(exclusive_bytes - exclusive_bytes / RESERVING_SHARE_DIVISOR)
             * u64::from(shard_count > 1);
         let tickets = usage
@@ -161,8 +136,6 @@ impl SpaceShare {
                 .then(|| available_bytes.saturating_sub(growth_bytes)),
             deliverable_bytes: deliverable_bytes.saturating_sub(growth_bytes),
             unclaimed_bytes: unclaimed_bytes.saturating_sub(growth_bytes),
-            reservable_bytes: reservable_bytes.saturating_sub(growth_bytes),
-            unclaimed_reservable_bytes: unclaimed_reservable_bytes.saturating_sub(growth_bytes),
             exclusive_bytes: exclusive_bytes.saturating_sub(growth_bytes + withheld_bytes),
             remote_waiting_bytes,
             preceding_waiting_bytes,
@@ -171,7 +144,7 @@ impl SpaceShare {
             is_contended: remote_waiting_bytes > 0 && exclusive_bytes < segment_bytes,
             published_waiting_bytes: published.map_or(0, |report| report.awaited_credit_bytes),
             has_promises: promised_bytes > 0,
-            surplus_bytes: writable_bytes.saturating_sub(promised_bytes) / 2,
+            surplus_bytes: (writable_count * segment_bytes).saturating_sub(promised_bytes) / 2,
             has_unknown_shard,
             segment_bytes,
         }
@@ -229,8 +202,6 @@ impl SpaceShare {
         for bytes in [
             &mut self.deliverable_bytes,
             &mut self.unclaimed_bytes,
-            &mut self.reservable_bytes,
-            &mut self.unclaimed_reservable_bytes,
             &mut self.exclusive_bytes,
         ] {
             *bytes = available_bytes.min(*bytes + unwritten_bytes);
@@ -245,7 +216,7 @@ impl SpaceShare {
                 || is_reservation
                     && required_bytes > self.segment_bytes
                     && (self.has_unknown_shard
-                        || required_bytes + self.preceding_waiting_bytes > self.reservable_bytes)
+                        || required_bytes + self.preceding_waiting_bytes > self.deliverable_bytes)
         })
     }
 
@@ -258,18 +229,15 @@ impl SpaceShare {
         wait_duration: Duration,
     ) -> bool {
         let is_large_reservation = is_reservation && required_bytes > self.segment_bytes;
-        let (backed_bytes, unclaimed_bytes) = match is_large_reservation {
-            true => (
-                required_bytes,
-                (self.unclaimed_reservable_bytes).saturating_sub(self.overtaking_bytes),
-            ),
-            false => (required_bytes.min(self.segment_bytes), self.unclaimed_bytes),
+        let (backed_bytes, rival_bytes) = match is_large_reservation {
+            true => (required_bytes, self.overtaking_bytes),
+            false => (required_bytes.min(self.segment_bytes), 0),
         };
         // What the other shards reserved before they learned of this request must be in their reports.
         let is_announced = required_bytes <= self.published_waiting_bytes
             && (!is_reservation || wait_duration >= ANNOUNCEMENT_DELAY);
         let limit_bytes = match is_announced {
-            true => unclaimed_bytes.max(self.exclusive_bytes),
+            true => (self.unclaimed_bytes.saturating_sub(rival_bytes)).max(self.exclusive_bytes),
             false => self.exclusive_bytes,
         };
         required_bytes == 0
@@ -332,7 +300,7 @@ mod tests {
                 for report in
                     (usage.shards.iter_mut()).filter(|report| report.awaited_credit_bytes > 0)
                 {
-                    let share = SpaceShare::from_usage(&summary, &map, report, 0);
+                    let share = SpaceShare::from_usage(&summary, &map, report);
                     granted_count +=
                         u32::from(share.can_grant(LENGTH_BYTES, true, 0, ANNOUNCEMENT_DELAY));
                     if share.is_exceeded(LENGTH_BYTES, true) {
@@ -345,21 +313,6 @@ mod tests {
         }
     }
 
-    /// K854
-    #[test]
-    fn only_recent_reservations_reduce_the_share() {
-        const RESERVED_BYTES: u64 = CAPACITY_BYTES / 8;
-        let (map, mut usage) = create_cluster(4);
-        usage.shards[0].fallocated_bytes = RESERVED_BYTES;
-        let get_share_bytes = |index: usize, settled_bytes| {
-            SpaceShare::from_usage(&usage, &map, &usage.shards[index], settled_bytes)
-                .exclusive_bytes
-        };
-        let full_bytes = get_share_bytes(1, 0);
-        assert_eq!(get_share_bytes(0, RESERVED_BYTES), full_bytes);
-        assert_eq!(get_share_bytes(0, 0), full_bytes - RESERVED_BYTES);
-    }
-
     /// In its turn, a shard publishes its report, and then grants all that the new summary allows at once.
     #[test]
     fn concurrent_reservations_stay_within_available_bytes() {
@@ -368,17 +321,11 @@ mod tests {
             let (map, mut usage) = create_cluster(generator.random_range(2..=16));
             let mut reports = usage.shards.clone();
             let length_bytes = generator.random_range(16 << 20..256 << 20);
-            // A round stands for one second, which exceeds the report interval.
-            let mut history = vec![vec![0; reports.len()]; SETTLING_SAMPLE_COUNT];
-            for round in 0..40 {
-                history.push(Vec::from_iter(
-                    usage.shards.iter().map(|report| report.fallocated_bytes),
-                ));
+            for _ in 0..40 {
                 reports.shuffle(&mut generator);
                 for report in &mut reports {
                     usage.shards[usize::from(report.shard.0)] = report.clone();
-                    let settled_bytes = history[round][usize::from(report.shard.0)];
-                    while SpaceShare::from_usage(&usage, &map, report, settled_bytes).can_grant(
+                    while SpaceShare::from_usage(&usage, &map, report).can_grant(
                         length_bytes,
                         true,
                         0,
